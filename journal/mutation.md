@@ -77,9 +77,9 @@ gave each mutant 6 seconds of tests. The second retried survivors for 12 seconds
 | `protocol/head_read.py` | 31 | 2 | 1 |
 | `protocol/write_state.py` | 33 | 4 | 4 |
 | `protocol/judge.py` | 133 | 28 | 13 |
-| `writer/pending.py` | 57 | 29 | 23 |
-| `writer/rounds.py` | 54 | 29 | 29 |
-| `writer/mailbox.py` | 20 | 12 | 8 |
+| `writer/call/pending.py` | 57 | 29 | 23 |
+| `writer/round/rounds.py` | 54 | 29 | 29 |
+| `writer/inbox/mailbox.py` | 20 | 12 | 8 |
 | `replica/replica.py` | 100 | 52 | 35 |
 | `replica/reader.py` | 15 | 6 | 3 |
 | `replica/bulletin.py` | 67 | 42 | 26 |

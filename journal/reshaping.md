@@ -93,7 +93,7 @@ reading the diff showed it.
 | `Letter`, `Exposure`, `Made`, `Asker`, `Strain` | `OutgoingPost`, `SendGuard`, `SwapResult`, `AnswerFetcher`, `Starvation` |
 | `DEAF`, `GLANCE`, `JOSTLED` | `OFF`, `LIST_ONCE`, `CONTENDED` |
 | `in_lanes` | `run_each` |
-| `writer/lapses.py` | `writer/fencing.py` |
+| `writer/lapses.py` | `writer/call/fencing.py` |
 
 ## A newcomer's trial of 0.3.0
 
@@ -107,7 +107,7 @@ A tester, a model that had not seen the product, built the wheel and used it aga
 
 From the files' names and Contributing, it then placed eight changes. Four guesses named the right file: a filter operator, slower polls, a JSON-RPC method and a lease's renewal.
 Three had the right folder: an option of `job list`, whose file it also guessed; when a layer is due; and a new S3 error code, for which it guessed the wrong file. Its listing was cut short, and lacked those three folders.
-One was wrong: it put a CSV column in `transfer/`, but `questions/tabular.py` chooses the columns. Contributing now names the last three files.
+One was wrong: it put a CSV column in `transfer/`, but `queries/tabular.py` chooses the columns. Contributing now names the last three files.
 
 The changelog's upgrade steps worked on a store of 0.2.3, whose export was the same afterwards. The way back did not: 0.2.3's `recover --to` from the backup reads the upgraded original, and exits with 1, even with `--force`.
 It worked once the original's objects were deleted, so the changelog now gives those steps.

@@ -1,7 +1,7 @@
 # A round's budget
 
 How one caller's write is kept from harming the others. The code is `protocol/budget.py`, `protocol/judge.py` and
-`writer/round_builder.py`, and the tests are in `tests/writer/test_fairness.py`.
+`writer/round/builder.py`, and the tests are in `tests/writer/test_fairness.py`.
 
 ## The problem
 

@@ -23,7 +23,7 @@ The cost is that a dead combiner now stalls near writers too, until one takes ov
 
 ## The shape
 
-`writer/machine.py` and `replica/schedule.py` take facts and give actions or a time. Their drivers hold no policy. Each
+`writer/policy/machine.py` and `replica/schedule.py` take facts and give actions or a time. Their drivers hold no policy. Each
 story in `tests/transcripts` is a text file that a change of timing must rewrite, so the diff shows what it did. Safety is
 in neither: it rests on the swap, on `protocol/write_state.py` and on `protocol/head_read.py`.
 

@@ -11,7 +11,7 @@ from pathlib import Path
 import hypothesis
 import pytest
 
-from bucketlog.leases import holder_limit
+from bucketlog.leases.fencing import holder_limit
 from bucketlog_lab.machine import allow_many_files
 from bucketlog_lab.store import SECRET_KEY, LocalStore
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of

@@ -5,7 +5,7 @@ import math
 
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.grants import open_grants, user_lease
-from bucketlog.leases.sweeper import Sweeper
+from bucketlog.leases.watching.sweeper import Sweeper
 from bucketlog_lab.simulation import true_time
 
 TTL = 30

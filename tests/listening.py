@@ -3,9 +3,9 @@
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.tasks import Children, Flag
-from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.listener import Listener
-from bucketlog.writer.vocabulary import InboxMode
+from bucketlog.writer.inbox.listener import Listener
+from bucketlog.writer.inbox.place import Inbox
+from bucketlog.writer.policy.vocabulary import InboxMode
 
 
 def start_listening(checkout, at, inbox_mode=InboxMode.SERVE):

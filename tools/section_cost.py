@@ -19,7 +19,7 @@ from bucketlog.protocol.position import genesis
 from bucketlog.protocol.records import SYSTEM, Entry, Row
 from bucketlog.protocol.sections import RECENT_KEYS, Verified, read_directory, read_section
 from bucketlog.tuning import Tuning
-from bucketlog.writer.section_keeper import SectionKeeper
+from bucketlog.writer.round.section_keeper import SectionKeeper
 from bucketlog_lab.bench.dataset import area_prefix, run_key, written_value, zipf_rank
 from bucketlog_lab.bench.large_fleet import teams
 

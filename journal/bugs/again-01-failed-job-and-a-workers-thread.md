@@ -6,7 +6,7 @@ Found by: the second tester of the fixes to fences, a model.
 
 Showed: A thread that a process pool's worker started for a job that raised is refused in later jobs.
 
-Cause: `leases/handing_on.py` gives the thread the first job's lease for good. It came with the fixes to fences.
+Cause: `leases/fencing/handing_on.py` gives the thread the first job's lease for good. It came with the fixes to fences.
 
 Fix: The thread's lease is marked as one that an exception lets go, as in the holder's process. While the worker has
 work in hand, its threads are also fenced by that work's leases.

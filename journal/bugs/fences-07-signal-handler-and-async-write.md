@@ -6,7 +6,7 @@ Found by: the tester of the fixes to fences, a model.
 
 Showed: An async write that a signal interrupted could land after the handler's own blocking write.
 
-Cause: `writer/order.py` knew only of an interrupted blocking call.
+Cause: `writer/call/interruptions.py` knew only of an interrupted blocking call.
 
 Fix: A blocking write first settles the writes that its thread's event loop has sent to the same checkout. One that is
 cancelled so, and whose task goes on, is sent again. See third-01 for the limit.

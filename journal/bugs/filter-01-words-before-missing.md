@@ -10,4 +10,4 @@ Cause: They were read as tests of the fields `owner is` and `owner not`, which n
 
 Fix: Before `missing`, a name with spaces must be in double quotes.
 
-Test: `tests/questions/test_questions.py`.
+Test: `tests/queries/test_questions.py`.

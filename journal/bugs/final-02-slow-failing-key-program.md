@@ -6,7 +6,7 @@ Found by: the tester of the last fixes, a model.
 
 Showed: A `credential_process` that took over half a second to fail was reported only at the timeout.
 
-Cause: The second try in `bucket/credentials.py` outlasted the first request's wait, and that failure kept the denials
+Cause: The second try in `bucket/credentials/keys.py` outlasted the first request's wait, and that failure kept the denials
 from counting as lasting. It came with the fix of local-06.
 
 Fix: A wait for keys counts neither for nor against the denials.

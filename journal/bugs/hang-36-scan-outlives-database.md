@@ -12,4 +12,4 @@ Fix: A view of a checkout on demand refers to whatever keeps the database open, 
 
 Cost: None.
 
-Test: `test_a_view_or_scan_on_demand_keeps_its_database_open` in `tests/questions/test_retried_scans.py`.
+Test: `test_a_view_or_scan_on_demand_keeps_its_database_open` in `tests/queries/test_retried_scans.py`.

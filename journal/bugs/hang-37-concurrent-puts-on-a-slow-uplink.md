@@ -7,7 +7,7 @@ Found by: a tester, a model.
 Showed: On a link of 2 Mbit/s, beside two other writers, 100 concurrent puts of 2 MB in all were undecided after 45 s
 and 6 to 13 MB of uploads.
 
-Cause: By reading, `writer/posting.py` bounds a post by its count of writes and not by its bytes, so a large one is late
+Cause: By reading, `writer/policy/posting.py` bounds a post by its count of writes and not by its bytes, so a large one is late
 and is sent again.
 
 Fix: A writer has at most a window of undecided bytes posted. That starts at 256 KiB, and becomes what the last bulky

@@ -10,7 +10,7 @@ Cause: While the handler runs, the interrupted call is still alive on the databa
 abandoned.
 
 Fix: A blocking call knows the call that it is in the middle of. Its write waits for that call's commit, and that call
-begins no other until the handler has returned (`writer/order.py`).
+begins no other until the handler has returned (`writer/call/interruptions.py`).
 
 Cost: A handler's write waits for the interrupted one, and is refused if that takes the whole timeout.
 

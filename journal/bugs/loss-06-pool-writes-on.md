@@ -11,7 +11,7 @@ Cause: A write from another thread borrowed the fences of the blocks that were o
 was.
 
 Fix: Work keeps the leases that it started under. From its first lease on, a process wraps the standard library's pools,
-`Thread.start` and ways to start a process (`leases/handing_on.py`). Keeping every lost block in force was rejected,
+`Thread.start` and ways to start a process (`leases/fencing/handing_on.py`). Keeping every lost block in force was rejected,
 since it would refuse unrelated work for ever. So a worker that was running before the block, and is fed through a
 queue, is still fenced only while the block is open.
 

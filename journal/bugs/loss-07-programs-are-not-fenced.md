@@ -9,7 +9,7 @@ Showed: A paused holder's child overwrote the next holder's record, and a callab
 Cause: Only `lock` and `work` told their commands of the lease.
 
 Fix: A block's lease is passed on in `BUCKETLOG_FENCES`, and the block keeps a deadline file from its first program on.
-The first fix wrapped `Popen` and `os.system`, and missed `os.posix_spawn` and `os.spawn*`. Now `leases/programs.py`
+The first fix wrapped `Popen` and `os.system`, and missed `os.posix_spawn` and `os.spawn*`. Now `leases/fencing/programs.py`
 replaces the built-in functions that all of them end in. fences-08 has what is left of those.
 
 Cost: One thread and two small files for a block that starts a program. The files of one that ends badly stay for 30

@@ -8,7 +8,7 @@ Showed: A write that began a second after `job cancel` had returned was saved.
 
 Cause: A command's leases travelled only in a variable.
 
-Fix: On Linux a process without the variable looks through its ancestors (`leases/ancestry.py`). A keeper's marker now
+Fix: On Linux a process without the variable looks through its ancestors (`leases/fencing/ancestry.py`). A keeper's marker now
 holds the value, and a block's marker lists the programs that it started. The host of a handed-off command does the same
 for its caller. Other systems have no such fallback.
 

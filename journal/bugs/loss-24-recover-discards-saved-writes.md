@@ -9,7 +9,7 @@ State: fixed
 
 **Cause.** Nothing compared what a recovery had seen with what it kept. The report mentioned some of it, afterwards.
 
-**Fix.** `resets/left_out.py` is shown every `head`, segment and snapshot that the survey met, and again any `head` that
+**Fix.** `recovery/left_out.py` is shown every `head`, segment and snapshot that the survey met, and again any `head` that
 changes before it is replaced. If one holds a commit that the new lineage lacks, `recover` exits 10 before it writes,
 unless it is given `--discard` or the operator agrees at its prompt. The two histories cannot be merged, since each was
 judged on records that the other lacks. A writer that has seen nothing later still cannot know that the bucket was

@@ -7,7 +7,7 @@ Found by: a tester, a model.
 Showed: `recover` stopped at the damaged version. With the advised `--discard` it read no version, and dropped a saved
 write.
 
-Cause: `resets/old_heads.py` knew only the ETag as proof of damage, and under KMS that is no MD5. The waiver then
+Cause: `recovery/old_heads.py` knew only the ETag as proof of damage, and under KMS that is no MD5. The waiver then
 covered all versions.
 
 Fix: It also asks for that version's checksum, which may now be a CRC-32C or SHA-1 too. Where the server has none,

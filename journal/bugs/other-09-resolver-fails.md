@@ -8,7 +8,7 @@ Showed: If DNS failed before a process's first renewal, it lost its lease.
 
 Cause: Renewals have their own client, which did not know the addresses that the process had found.
 
-Fix: A name's last addresses are kept for the whole process, in `bucket/host.py`.
+Fix: A name's last addresses are kept for the whole process, in `bucket/http/host.py`.
 
 Cost: none known.
 

@@ -6,7 +6,7 @@ Found by: a tester, a model.
 
 Showed: A commit deleted a prefix of 10 records, and put 8 of them again. It gave `deleted: 2`. The records were right.
 
-Cause: `writer/verdicts.py` counts the round's tombstones for keys that the request did not name. The round does not say
+Cause: `writer/call/verdicts.py` counts the round's tombstones for keys that the request did not name. The round does not say
 whether a named key had a record.
 
 Fix: The judge counts those records in a new field of the note, `rewritten`, which release 0.3.0 ignores. A combiner of

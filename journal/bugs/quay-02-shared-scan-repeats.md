@@ -12,4 +12,4 @@ Fix: The first scan to begin is kept.
 
 Cost: None.
 
-Test: `test_tasks_that_share_a_scan_get_each_record_once` in `tests/questions/test_retried_scans.py`.
+Test: `test_tasks_that_share_a_scan_get_each_record_once` in `tests/queries/test_retried_scans.py`.

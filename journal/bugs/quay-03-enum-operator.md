@@ -12,4 +12,4 @@ Fix: The operator is read as names are, by `encode_text`.
 
 Cost: None.
 
-Test: `test_an_operator_may_be_a_member_of_an_enum` in `tests/questions/test_retried_scans.py`.
+Test: `test_an_operator_may_be_a_member_of_an_enum` in `tests/queries/test_retried_scans.py`.

@@ -12,4 +12,4 @@ Fix: `decode_as` turns it into `InvalidInput`.
 
 Cost: None.
 
-Test: `test_a_type_cannot_end_a_scan_early` in `tests/questions/test_retried_scans.py`.
+Test: `test_a_type_cannot_end_a_scan_early` in `tests/queries/test_retried_scans.py`.

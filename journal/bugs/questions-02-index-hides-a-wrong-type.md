@@ -10,4 +10,4 @@ types included those of other ranges, and of overwritten records.
 Fix: After an empty answer, the range itself is read until each field has had its type, which is usually in the first block.
 A field that is only missing or null is given up after about 500 records, or a rare one would cost a pass for each empty answer.
 
-Test: `tests/questions/test_indexes.py`.
+Test: `tests/queries/test_indexes.py`.

@@ -8,4 +8,4 @@ Showed: The answer was right and the exit code 0, beneath several kilobytes of t
 
 Fix: Those workers have no standard error. The caller does a failed one's work, and meets any real error there.
 
-Test: `tests/questions/test_questions.py`.
+Test: `tests/queries/test_questions.py`.

@@ -11,7 +11,7 @@ commit, and `sync(to=)` for it succeeded.
 Cause: A recovery jumped by a billion, and by the milliseconds since its checkout's last round. So a checkout with a
 later last round jumped less, and two lost recoveries had jumped by two billion. Nothing is left to show either.
 
-Fix: `resets/numbering.py`. A recovery's commit is no lower than 100,000 for each second of the bucket's date since
+Fix: `recovery/numbering.py`. A recovery's commit is no lower than 100,000 for each second of the bucket's date since
 2026, plus a billion for each recovery that its records have come through. Rounds keep their jump: they have only 48
 bits, and the distance between two rounds is how a recovery tells a descendant from a rival.
 

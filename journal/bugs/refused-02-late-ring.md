@@ -13,7 +13,7 @@ after they were sent, and was then back. So a ring that its writer has given up 
 Tried: An erasure lists and deletes twice, which covers a ring that lands between the two. No wait is long enough for
 every late write.
 
-Fix: A ring now only names its post (`writer/mailbox.py`). A small post is sealed into that name, under a key that the
+Fix: A ring now only names its post (`writer/inbox/mailbox.py`). A small post is sealed into that name, under a key that the
 erasure drops. A late ring can still bring the bell back, but with nothing that can be read. Release 0.2.0 hears such
 rings, as it did those of large posts, and its own still carry records.
 

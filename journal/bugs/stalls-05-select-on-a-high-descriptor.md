@@ -6,7 +6,7 @@ Found by: a model, reading the code.
 
 Showed: `read_some` raised "filedescriptor out of range in select()".
 
-Cause: `standard_streams.py` and `transfer/streams.py` wait with `select.select`. So do `bucket/early_keys.py` and the
+Cause: `standard_streams.py` and `transfer/streams.py` wait with `select.select`. So do `bucket/credentials/early_keys.py` and the
 keeper, where it was not shown.
 
 Fix: One function waits, with `poll`. The keeper and `early_keys.py` still use `select`, in new processes that have few

@@ -12,4 +12,4 @@ Fix: `scan` builds its conditions and fields once, at the call.
 
 Cost: An async `scan` refuses a bad filter at the call, and not at the `await`.
 
-Test: `test_an_iterator_in_a_filter_serves_every_try` in `tests/questions/test_retried_scans.py`.
+Test: `test_an_iterator_in_a_filter_serves_every_try` in `tests/queries/test_retried_scans.py`.

@@ -13,4 +13,4 @@ group, whose failure `all_of` does not see.
 
 Cost: None.
 
-Test: `test_an_arrow_stream_that_has_failed_keeps_failing` in `tests/questions/test_retried_scans.py`.
+Test: `test_an_arrow_stream_that_has_failed_keeps_failing` in `tests/queries/test_retried_scans.py`.

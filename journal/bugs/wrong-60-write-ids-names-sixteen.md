@@ -6,7 +6,7 @@ Found by: a tester, a model.
 
 Showed: An interrupted `gc` had saved 24 commits, and `write_ids` named 16.
 
-Cause: `writer/naming.py` kept the newest 16 writes of any block, since a block may be a runner's whole life.
+Cause: `writer/call/naming.py` kept the newest 16 writes of any block, since a block may be a runner's whole life.
 
 Fix: A block keeps every write of a call that is still under way. Only those of calls that have returned are dropped.
 

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from bucketlog import Error, RunningJob
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Traffic
-from bucketlog.leases import election
+from bucketlog.leases.watching import election
 from bucketlog.protocol.head import HeadBytes
 from bucketlog_lab.bench import dataset
 from bucketlog_lab.bench.actor import READ_INTERVAL_S, SEEDED_READ_SHARE

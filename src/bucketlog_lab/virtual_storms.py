@@ -20,7 +20,7 @@ from bucketlog.jobs.model import WorkControl
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.records import prefix_end
-from bucketlog.writer.waiting_room import WaitingRoom
+from bucketlog.writer.policy.waiting_room import WaitingRoom
 from bucketlog_lab import virtual_fleet
 from bucketlog_lab.bench.layout import CLOUD, LINKS, THROWAWAY
 from bucketlog_lab.bench.report import quantile

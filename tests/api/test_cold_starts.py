@@ -10,7 +10,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.api import lingering
-from bucketlog.bucket.dialer import Dialer
+from bucketlog.bucket.http.dialer import Dialer
 
 
 @pytest.fixture

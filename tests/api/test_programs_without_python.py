@@ -15,7 +15,7 @@ from upkeep_helpers import ON_REQUEST
 import bucketlog
 from bucketlog.api.database import checkout_of
 from bucketlog.operating_system import find_python, with_python_path
-from bucketlog.questions import parallel
+from bucketlog.queries import parallel
 from bucketlog.supervisor.commands import watchdog
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pytest
 from bucket.scripted_server import ScriptedServer, reply
 
-from bucketlog.bucket import role_cache
+from bucketlog.bucket.credentials import role_cache
 from bucketlog_lab.store import SECRET_KEY
 
 ROLE = "arn:aws:iam::123456789012:role/writer"

@@ -5,8 +5,8 @@ import os
 import pytest
 from minio_server import s3_client
 
-from bucketlog.bucket.diagnosis import Severity
-from bucketlog.bucket.mirror_doctor import diagnose_mirror
+from bucketlog.bucket.doctor.diagnosis import Severity
+from bucketlog.bucket.doctor.mirror_checks import diagnose_mirror
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT, Fault

@@ -13,7 +13,7 @@ import pytest
 from bucket.scripted_server import KEYS, refusal, reply
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.dialer import Dialer
+from bucketlog.bucket.http.dialer import Dialer
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored
 from bucketlog.environment import Environment
 

@@ -17,7 +17,7 @@ import pytest
 from bucket.aws_settings import in_seconds
 from bucket.scripted_server import refusal, reply
 
-from bucketlog.bucket import role_cache
+from bucketlog.bucket.credentials import role_cache
 from bucketlog.bucket.interface import Fetched, Hint
 from bucketlog.environment import Environment
 

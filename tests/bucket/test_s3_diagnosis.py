@@ -5,9 +5,9 @@ import pytest
 from bucket.scripted_server import KEYS, refusal, reply
 from msgspec.structs import replace
 
-from bucketlog.bucket import doctor
-from bucketlog.bucket.doctor import Severity, diagnose
-from bucketlog.bucket.http import Pool
+from bucketlog.bucket.doctor import checks as doctor
+from bucketlog.bucket.doctor.checks import Severity, diagnose
+from bucketlog.bucket.http.connections import Pool
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT, Fault
 

@@ -4,7 +4,7 @@ import pytest
 from bucket.scripted_server import refusal, reply
 
 import bucketlog
-from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.doctor.checks import Severity, diagnose
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT
 

@@ -6,7 +6,7 @@ import socket
 import pytest
 from bucket.scripted_server import KEYS, reply
 
-from bucketlog.bucket import host
+from bucketlog.bucket.http import host
 
 
 @pytest.fixture

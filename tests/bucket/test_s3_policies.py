@@ -7,7 +7,7 @@ from pathlib import Path
 import boto3
 import pytest
 
-from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.doctor.checks import Severity, diagnose
 from bucketlog.bucket.interface import CREATE, Deleted, Hint, Stored
 from bucketlog.environment import Environment
 

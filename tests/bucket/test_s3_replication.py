@@ -6,7 +6,7 @@ from minio_server import end_replication, replicate, running_minio, s3_client
 from waiting import until
 
 import bucketlog
-from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.doctor.checks import Severity, diagnose
 from bucketlog.bucket.interface import Fetched
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment

@@ -5,7 +5,7 @@ import time
 import pytest
 from bucket.scripted_server import KEYS
 
-from bucketlog.bucket.credentials import Resolver
+from bucketlog.bucket.credentials.keys import Resolver
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.settings import parse_location, plain_settings
 from bucketlog.environment import Environment

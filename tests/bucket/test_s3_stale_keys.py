@@ -19,8 +19,8 @@ from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 from bucketlog.leases.deadline import HeartbeatDeadline, Timing
 from bucketlog.leases.grants import Terms
-from bucketlog.leases.renewal import Renewal
-from bucketlog.leases.side_loop import SideLoop
+from bucketlog.leases.holding.renewal import Renewal
+from bucketlog.leases.holding.side_loop import SideLoop
 from bucketlog.tasks import stop
 
 WAIT = {"timeout_s": 60}

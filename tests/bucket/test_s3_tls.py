@@ -13,7 +13,7 @@ import pytest
 from bucket.scripted_server import KEYS, reply
 from waiting import readable
 
-from bucketlog.bucket import host
+from bucketlog.bucket.http import host
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored
 
 ON_BOTH_LOOPS = True

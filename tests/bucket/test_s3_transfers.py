@@ -8,7 +8,7 @@ from functools import partial
 import pytest
 from bucket.scripted_server import refusal, reply
 
-from bucketlog.bucket import http
+from bucketlog.bucket.http import connections as http
 from bucketlog.bucket.interface import CREATE, Fetched, Stored
 from bucketlog.bucket.slowness import Headway
 

@@ -14,7 +14,7 @@ from minio_server import s3_client
 import bucketlog
 from bucketlog import errors
 from bucketlog.bucket.checksums import with_checksum
-from bucketlog.bucket.doctor import Severity, diagnose
+from bucketlog.bucket.doctor.checks import Severity, diagnose
 from bucketlog.bucket.interface import CREATE, Hint, Stored
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits

@@ -8,7 +8,7 @@ from shell import until
 
 import bucketlog
 from bucketlog import JobDefinition
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog.supervisor import deadline_relay
 from bucketlog_lab.store import Fault
 

@@ -85,7 +85,7 @@ def test_a_wait_outlasts_keys_that_could_be_renewed(start, store, tmp_path, monk
 # As if its program had been failing for an hour, so that the first pause is five minutes.
 # It leaves no note, so no other process that gets keys can end that pause.
 RUNNER_AFTER_A_LONG_WAIT = """import bucketlog
-from bucketlog.bucket.login_wait import LoginWait
+from bucketlog.bucket.credentials.login_wait import LoginWait
 def note(self, note=LoginWait.note_no_new_keys):
     self._began_at = self._env.now() - 3600
     note(self)

@@ -228,7 +228,7 @@ async def test_the_recovery_of_a_rehearsal_spares_an_original_that_moved_back(
     await a.run(a.db.backup(BACKUP))
     await (drill := await start_at(world, "drill", BACKUP, follow=False)).db.close()
     with monkeypatch.context() as older_release:
-        older_release.setattr("bucketlog.resets.plan.forgetting", lambda *_: Writes())
+        older_release.setattr("bucketlog.recovery.plan.forgetting", lambda *_: Writes())
         await recover_to(drill, url, force=True)
     await a.run(a.db.move(HOME))
     drill = await start_at(world, "drill", url, follow=False)

@@ -11,8 +11,8 @@ from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_
 from bucketlog import Conflict, Diverged, aio
 from bucketlog.local.copy import LocalCopy
 from bucketlog.protocol import names
-from bucketlog.resets import left_out
-from bucketlog.resets.ancestry import Ancestry
+from bucketlog.recovery import left_out
+from bucketlog.recovery.ancestry import Ancestry
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

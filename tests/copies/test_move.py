@@ -12,10 +12,10 @@ from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, record
 
 from bucketlog import Conflict, JoinRefused, LeaseHeld, LeaseLost, NotLive, Unavailable, Unfinished
 from bucketlog.api.database import checkout_of
-from bucketlog.leases import expiry
 from bucketlog.leases.acquire import acquire
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.leases.observations import Observations
+from bucketlog.leases.watching import expiry
+from bucketlog.leases.watching.observations import Observations
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 

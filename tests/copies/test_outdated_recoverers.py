@@ -11,7 +11,7 @@ from upkeep_helpers import ON_REQUEST
 from bucketlog import Conflict, Diverged, NotLive
 from bucketlog.protocol.places import HOME_KEY
 from bucketlog.protocol.records import Writes
-from bucketlog.resets import noted_home
+from bucketlog.recovery import noted_home
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

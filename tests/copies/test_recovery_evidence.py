@@ -248,7 +248,7 @@ async def test_the_recovery_of_a_rehearsal_leaves_the_places_of_the_original_alo
     await a.run(a.db.backup(BACKUP))
     await (drill := await start_at(world, "drill", BACKUP, follow=False)).db.close()
     if twist == "an older release made it":
-        monkeypatch.setattr("bucketlog.resets.plan.forgetting", lambda *_: Writes(), raising=False)
+        monkeypatch.setattr("bucketlog.recovery.plan.forgetting", lambda *_: Writes(), raising=False)
     await recover_to(drill, THIRD, force=True)
     drill = await start_at(world, "drill", THIRD, follow=False)
     if twist == "the original is rolled back":

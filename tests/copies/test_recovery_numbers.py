@@ -6,7 +6,7 @@ import pytest
 from upkeep_helpers import ON_REQUEST, joined_records, recover
 
 from bucketlog import Conflict, Diverged, HistoryGone, InvalidInput
-from bucketlog.resets import plan
+from bucketlog.recovery import plan
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 

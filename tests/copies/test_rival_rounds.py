@@ -11,7 +11,7 @@ from upkeep_helpers import head_of, joined_records
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.replica.confirmation import Confirmer
-from bucketlog.writer.machine import Machine
+from bucketlog.writer.policy.machine import Machine
 from bucketlog_lab.simulation import records, virtual
 from bucketlog_lab.simulation.scenario import simulate
 from bucketlog_lab.simulation.world import World

@@ -13,7 +13,7 @@ from bucketlog.errors import OutcomeUnknown
 from bucketlog.jobs.ledger import holds, keys
 from bucketlog.jobs.runner.board import Board
 from bucketlog.jobs.runner.chores import Chores
-from bucketlog.leases.election import SweeperElection
+from bucketlog.leases.watching.election import SweeperElection
 from bucketlog.protocol import documents
 from bucketlog_lab.simulation import true_time, virtual
 

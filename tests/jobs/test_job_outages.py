@@ -12,7 +12,7 @@ from bucketlog import Error, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout import Holds
 from bucketlog.job_clock import current_clock, on_clock
-from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.holding.keeper import Holdings
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World

@@ -11,8 +11,8 @@ from bucketlog import JobDefinition
 from bucketlog.errors import CannotStart
 from bucketlog.jobs.ledger import pruning
 from bucketlog.jobs.runner.execution import Executor
-from bucketlog.leases.election import SweeperElection
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
+from bucketlog.leases.watching.election import SweeperElection
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import true_time, virtual
 

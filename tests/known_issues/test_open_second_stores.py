@@ -9,7 +9,7 @@ from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
 
 from bucketlog import Error, NotLive
-from bucketlog.resets import noted_home
+from bucketlog.recovery import noted_home
 from bucketlog_lab.simulation import virtual
 
 

@@ -11,7 +11,7 @@ from leases.test_unlabelled_programs import ON_LINUX, OPEN, PROGRAM
 from open_bugs import expect, open_bug
 
 import bucketlog
-from bucketlog.leases import ancestry, holder_files
+from bucketlog.leases.fencing import ancestry, holder_files
 
 WITH_NO_TRACE = """
 with lost_block():

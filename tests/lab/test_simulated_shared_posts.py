@@ -2,7 +2,7 @@
 
 import pytest
 
-from bucketlog.writer.outbox import Outbox
+from bucketlog.writer.inbox.outbox import Outbox
 from bucketlog_lab.simulation.scenario import simulate
 
 ACTIVITIES = ["burst", "change of mind", "transfer", "hold lock"]

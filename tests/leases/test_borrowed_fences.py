@@ -5,7 +5,7 @@ from contextvars import Context
 
 import bucketlog
 from bucketlog.checkout import borrowing_writes
-from bucketlog.leases.fences import PlainFence, ambient_fences, borrowers, inside, new_block
+from bucketlog.leases.fencing.fences import PlainFence, ambient_fences, borrowers, inside, new_block
 
 
 async def test_no_release_waits_for_a_write_that_waits_for_another(url, tmp_path, monkeypatch):

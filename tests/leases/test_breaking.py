@@ -7,7 +7,7 @@ from lease_stage import TTL, checkout_of, open_names, sweep, take, wait_for
 from upkeep_helpers import cut_off_after_a_swap
 
 from bucketlog import LeaseHeld, LeaseLost, Unfinished
-from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.holding.keeper import Holdings
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import true_time, virtual

@@ -9,9 +9,9 @@ from lease_stage import checkout_of
 from leases.test_unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
 
 from bucketlog import LeaseLost
-from bucketlog.leases.blocks import Block
-from bucketlog.leases.fences import ambient_fences
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.fencing.blocks import Block
+from bucketlog.leases.fencing.fences import ambient_fences
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -26,7 +26,8 @@ def calls_in(function, *args):
 
 def test_a_process_with_no_holder_in_or_above_it_makes_a_handful_of_calls(outcomes):  # noqa: F811
     main = """
-    from bucketlog.leases import fences, holder_files
+    from bucketlog.leases.fencing import fences
+    from bucketlog.leases.fencing import holder_files
     holder_files.FOLDERS, events = [os.getcwd()], []  # the test's own process may be a holder
     db.put("k", 1)
     checkout = db._inner._checkout
@@ -41,7 +42,7 @@ def test_a_process_with_no_holder_in_or_above_it_makes_a_handful_of_calls(outcom
 @ON_LINUX
 def test_a_program_that_has_written_notices_its_parents_first_lease(outcomes):  # noqa: F811
     main = """
-    from bucketlog.leases import holder_files
+    from bucketlog.leases.fencing import holder_files
     holder_files.FOLDERS = [os.getcwd()]  # as above
     if sys.argv[1:]:
         for _ in sys.stdin:

@@ -25,9 +25,9 @@ import uvloop
 
 import bucketlog
 from bucketlog import LeaseLost
-from bucketlog.bucket.credentials import Resolver
+from bucketlog.bucket.credentials.keys import Resolver
 from bucketlog.jobs.runner.attempt import LiveAttempt
-from bucketlog.leases import block_notes
+from bucketlog.leases.fencing import block_notes
 from bucketlog.leases.grants import closing
 from bucketlog.protocol.documents import build_request
 

@@ -7,7 +7,7 @@ from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, t
 
 from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.leases.acquire import claim
-from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog.protocol.documents import build_request
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World

@@ -6,7 +6,7 @@ from contextlib import suppress
 import pytest
 
 import bucketlog
-from bucketlog.bucket.http import Pool
+from bucketlog.bucket.http.connections import Pool
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog_lab.store import Fault
 

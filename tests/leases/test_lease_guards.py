@@ -13,12 +13,12 @@ from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown
 from bucketlog.leases import grants
 from bucketlog.leases.acquire import claim
-from bucketlog.leases.expiry import Liveness, revoke
 from bucketlog.leases.heartbeat import Damaged, Heartbeat
-from bucketlog.leases.holder import commit_and_settle
-from bucketlog.leases.holdings import holdings_of
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holding.held_lease import commit_and_settle
+from bucketlog.leases.holding.keeper import holdings_of
+from bucketlog.leases.holding.tenure import Tenure
+from bucketlog.leases.watching.expiry import Liveness, revoke
+from bucketlog.leases.watching.observations import Observations
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import version_of

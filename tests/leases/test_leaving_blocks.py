@@ -12,10 +12,10 @@ from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
 from waiting import until
 
 import bucketlog
-from bucketlog.leases.ancestry import own_id
-from bucketlog.leases.blocks import entered_blocks
-from bucketlog.leases.fences import ambient_fences
-from bucketlog.leases.holder_files import read_listing
+from bucketlog.leases.fencing.ancestry import own_id
+from bucketlog.leases.fencing.blocks import entered_blocks
+from bucketlog.leases.fencing.fences import ambient_fences
+from bucketlog.leases.fencing.holder_files import read_listing
 
 
 class OutOfTime(Exception):

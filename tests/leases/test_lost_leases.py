@@ -12,7 +12,7 @@ from waiting import until
 import bucketlog
 import bucketlog.aio
 from bucketlog import LeaseLost
-from bucketlog.leases.blocks import losses
+from bucketlog.leases.fencing.blocks import losses
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -7,13 +7,15 @@ import sys
 import pytest
 from test_unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
 
-from bucketlog.leases import holder_files
+from bucketlog.leases.fencing import holder_files
 
 pytestmark = ON_LINUX
 
 # Deleting the file stands in for a sandbox with folders of its own.
 START = """
-from bucketlog.leases import ancestry, holder_files, holder_limit
+from bucketlog.leases.fencing import ancestry
+from bucketlog.leases.fencing import holder_files
+from bucketlog.leases.fencing import holder_limit
 db = bucketlog.open()
 path = lambda: holder_files.read_listing(ancestry.own_id()).path
 
@@ -75,7 +77,7 @@ def test_a_dead_holders_file_stays_for_its_orphans_however_many_holders_follow(t
 
     monkeypatch.setattr(holder_files, "FOLDERS", [str(tmp_path)])
     monkeypatch.setattr(holder_files, "_MOST_FILES", 4)
-    program = "from bucketlog.leases.holder_limit import set_limit; set_limit('b'); print(flush=True); input()"
+    program = "from bucketlog.leases.fencing.holder_limit import set_limit; set_limit('b'); print(flush=True); input()"
     with subprocess.Popen([sys.executable, "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as orphan:
         orphan.stdout.readline()
         for holder in ["a", "b", "c", *map(str, range(100, 110))]:

@@ -11,7 +11,7 @@ from waiting import until_async
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.job_clock import JobClockState, on_clock
 from bucketlog.leases.acquire import acquire, claim
-from bucketlog.leases.election import SEATS, WATCHERS
+from bucketlog.leases.watching.election import SEATS, WATCHERS
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

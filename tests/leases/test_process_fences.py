@@ -14,7 +14,7 @@ from lease_stage import checkout_of
 
 import bucketlog
 from bucketlog import LeaseLost
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.leases.grants import closing
 from bucketlog.protocol.documents import build_request
 from bucketlog_lab.simulation import virtual

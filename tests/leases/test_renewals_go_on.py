@@ -12,7 +12,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.environment import Environment
-from bucketlog.leases import blocks
+from bucketlog.leases.fencing import blocks
 from bucketlog.supervisor.deadline_relay import DeadlineTable
 from bucketlog.supervisor.renewer import handle
 from bucketlog_lab.simulation import virtual

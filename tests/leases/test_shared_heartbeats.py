@@ -8,12 +8,12 @@ from copies.places import NEW
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
 
 from bucketlog import LeaseHeld, Unfinished
-from bucketlog.leases import holdings
 from bucketlog.leases.acquire import claim, obtain
 from bucketlog.leases.grants import closing
 from bucketlog.leases.heartbeat import Heartbeat, arrival
-from bucketlog.leases.holdings import Holdings
-from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.leases.holding import keeper as holdings
+from bucketlog.leases.holding.keeper import Holdings
+from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 

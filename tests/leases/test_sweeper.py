@@ -6,12 +6,12 @@ import pytest
 from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take
 
 from bucketlog.leases import acquire as acquisition
-from bucketlog.leases import holdings
 from bucketlog.leases.acquire import claim
-from bucketlog.leases.election import SEATS
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.leases.holding import keeper as holdings
+from bucketlog.leases.watching.election import SEATS
+from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.simulation import VirtualBucket, virtual

@@ -6,9 +6,9 @@ import pytest
 from lease_stage import TTL, checkout_of, open_names, sweep
 from replica.test_scarce_reads import counted_as_large
 
-from bucketlog.leases import beacon
 from bucketlog.leases.acquire import claim
-from bucketlog.leases.election import SEATS, WATCHERS
+from bucketlog.leases.watching import beacon
+from bucketlog.leases.watching.election import SEATS, WATCHERS
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World

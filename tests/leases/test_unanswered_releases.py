@@ -10,7 +10,7 @@ from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
 
 import bucketlog
 from bucketlog import LeaseLost, Unavailable
-from bucketlog.leases.blocks import held_blocks
+from bucketlog.leases.fencing.blocks import held_blocks
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import Fault

@@ -13,7 +13,7 @@ from waiting import until
 
 import bucketlog
 from bucketlog.handoff.line import address_of
-from bucketlog.leases import ancestry, holder_files
+from bucketlog.leases.fencing import ancestry, holder_files
 from bucketlog_lab.store import Fault
 
 # `put` tries to put `k`, and prints how that ended.
@@ -324,7 +324,7 @@ def test_a_write_that_one_release_refuses_does_not_wait_for_another_that_it_bloc
 def test_a_write_that_blocks_a_runners_loop_in_a_jobs_last_commit_goes_by_that_commit(outcomes, is_cancelled, outcome):
     main = f"""
     from bucketlog.jobs.runner.custody import Custody
-    from bucketlog.leases import releases
+    from bucketlog.leases.fencing import releases
     commit_end, cancels, releases._LONGEST_WAIT_S = Custody._commit_end, ["j"] * {is_cancelled}, 3
 
     async def commit_end_late(*args):
@@ -367,7 +367,8 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(
     """A takeover after a block's end is no loss, unless it is of a job, which then runs again."""
     main = f"""
     import contextvars, time
-    from bucketlog.leases import holder, releases
+    from bucketlog.leases.holding import held_lease as holder
+    from bucketlog.leases.fencing import releases
     commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {outcome == "saved"} else 3
 
     async def commit_and_block(checkout, request, *args):
@@ -403,7 +404,7 @@ def test_a_write_that_has_blocked_a_runners_loop_from_a_jobs_end_until_its_deadl
     main = """
     import time
     from bucketlog.jobs.runner.custody import Custody
-    from bucketlog.leases import releases
+    from bucketlog.leases.fencing import releases
     commit_end, releases._LONGEST_WAIT_S = Custody._commit_end, 3
 
     async def commit_end_and_block(*args):
@@ -480,7 +481,7 @@ def test_joblibs_workers_are_under_the_block_that_gave_them_their_work(outcomes)
 
 def test_a_lease_is_given_back_if_it_cannot_be_listed(outcomes):
     main = """
-    from bucketlog.leases import holder_files
+    from bucketlog.leases.fencing import holder_files
     folders, holder_files.FOLDERS = holder_files.FOLDERS, ["/dev/null"]
     try:
         with db.lease("x"):
@@ -497,7 +498,7 @@ def test_a_lease_is_given_back_if_it_cannot_be_listed(outcomes):
 
 def test_a_runner_that_cannot_list_a_lease_leaves_the_job_for_another(outcomes):
     main = """
-    from bucketlog.leases import holder_files
+    from bucketlog.leases.fencing import holder_files
     folders, holder_files.FOLDERS = holder_files.FOLDERS, ["/dev/null"]
     db.jobs.submit("job")
     report = db.work({"job": lambda job: print("ran")}, until_idle=True)
@@ -559,7 +560,8 @@ def test_processes_that_start_together_in_pid_namespaces_of_their_own_have_diffe
 
 def test_a_holder_keeps_one_small_file_and_removes_it_as_it_exits(outcomes):
     main = """
-    from bucketlog.leases import ancestry, holder_files
+    from bucketlog.leases.fencing import ancestry
+    from bucketlog.leases.fencing import holder_files
     for _ in range(60):
         with db.lease("x"):
             path = holder_files.read_listing(ancestry.own_id()).path

@@ -10,8 +10,8 @@ from writer.test_combining import s3_world, the_combiner
 from writer.test_shared_posts import one_machines_crowd, write
 
 from bucketlog import Conflict
-from bucketlog.writer import timing
-from bucketlog.writer.outbox import Outbox
+from bucketlog.writer.inbox.outbox import Outbox
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import running_loop
 from bucketlog_lab.simulation.world import World

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, recover
 
 from bucketlog import Unavailable
-from bucketlog.leases.parents import FENCES_VARIABLE
+from bucketlog.leases.fencing.parents import FENCES_VARIABLE
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World

@@ -12,7 +12,8 @@ from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.replica import schedule
 from bucketlog.replica.mirror.mirror import Mirror
-from bucketlog.writer import driver, timing
+from bucketlog.writer import driver
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
 from bucketlog_lab.simulation.loop import true_time

@@ -17,14 +17,14 @@ from bucketlog.local.state import CopyState
 from bucketlog.maintenance import collection
 from bucketlog.protocol.mirror_versions import Version
 from bucketlog.protocol.mirroring import Mirroring
+from bucketlog.recovery import recovery
+from bucketlog.recovery.waivers import Waivers
 from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.mirror import choice, copier, mirror
 from bucketlog.replica.mirror.copier import Copier
 from bucketlog.replica.mirror.mirror import Mirror
 from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.poller import Poller
-from bucketlog.resets import recovery
-from bucketlog.resets.waivers import Waivers
 from bucketlog_lab.simulation.command import simulate_all
 
 SEEDS = range(200 if os.environ.get("CI") == "true" else 20)

@@ -9,8 +9,9 @@ from mirror.test_mirror_inbox import combiner_and_writers, longest_wait_s, small
 
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning
-from bucketlog.writer import driver, timing
-from bucketlog.writer.waiting_room import WaitingRoom
+from bucketlog.writer import driver
+from bucketlog.writer.policy import timing
+from bucketlog.writer.policy.waiting_room import WaitingRoom
 from bucketlog_lab.simulation import bucket, virtual
 from bucketlog_lab.simulation.world import World
 

@@ -36,7 +36,7 @@ async def test_it_writes_reads_its_writes_and_hears_of_conflicts_without_widenin
 
 @virtual
 async def test_a_peaks_answers_do_not_wait_for_later_rounds(monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.answers._MOST_UPLOADS", 2)
+    monkeypatch.setattr("bucketlog.writer.inbox.answers._MOST_UPLOADS", 2)
     async with busy_store() as store:
         nodes = await asyncio.gather(*(store.laptop(f"laptop{number}") for number in range(6)))
         await store.commit(put={f"{OWN}n": 0})
@@ -174,7 +174,7 @@ async def test_in_a_large_fleet_it_waits_out_a_change_of_combiner():
 
 @virtual
 async def test_a_far_one_goes_on_writing_once_its_combiner_is_overdue(monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.machine._NARROW_LOOK_S", 3.0)  # so that it is overdue before any look
+    monkeypatch.setattr("bucketlog.writer.policy.machine._NARROW_LOOK_S", 3.0)  # so that it is overdue before any look
     async with busy_store() as store:
         store.bucket.distances_s["laptop"] = 0.2
         node, checkout = await store.laptop(), checkout_of(store.full.db)

@@ -8,7 +8,7 @@ from writer.test_line import in_own_line
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
-from bucketlog.writer import timing
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

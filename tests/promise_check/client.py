@@ -16,7 +16,7 @@ from zlib import crc32
 from promise_check.drivers import TIMEOUT_S, Async, Blocking, Command, CommandError, place, shown
 
 import bucketlog
-from bucketlog.leases.blocks import losses
+from bucketlog.leases.fencing.blocks import losses
 
 PADDING = "".join(random.Random(0).choices("abcdefghij", k=30_000))
 LONG_TEXT = re.compile(r'(?<=")[0-9a-j]{500,}')  # recorded as its checksum

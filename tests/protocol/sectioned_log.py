@@ -15,7 +15,7 @@ from bucketlog.protocol.position import genesis
 from bucketlog.protocol.records import Changes, Writes
 from bucketlog.protocol.sections import read_directory
 from bucketlog.tuning import Tuning
-from bucketlog.writer.section_keeper import SectionKeeper
+from bucketlog.writer.round.section_keeper import SectionKeeper
 
 DECLARED = {"teams": Channel(["teams/*/", "flags/"], 4), "pay": Channel(["pay/", "teams/a/", "flags/on/"])}
 PREFIXES = [b"teams/a/", b"teams/b/", b"teams/cc/", b"teams/", b"flags/", b"flags/on/", b"pay/", b"pa", b"other/"]

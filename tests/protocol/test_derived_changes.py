@@ -23,7 +23,7 @@ from bucketlog.protocol.position import genesis
 from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
 from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes, digest_bytes, record_hash
 from bucketlog.tuning import Tuning
-from bucketlog.writer.verdicts import with_effects
+from bucketlog.writer.call.verdicts import with_effects
 
 START = genesis(bytes(16), bytes(8), 0.0)
 INDEX = first_head(START).index

@@ -32,7 +32,7 @@ from bucketlog.protocol.sections import (
     read_section,
     rounds_to_fetch,
 )
-from bucketlog.writer.section_keeper import SectionKeeper
+from bucketlog.writer.round.section_keeper import SectionKeeper
 
 TEAMS = {"teams": Channel(["teams/*/", "flags/"], 64)}
 

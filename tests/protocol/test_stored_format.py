@@ -21,7 +21,9 @@ from bucketlog.errors import Corrupt, LeaseHeld
 from bucketlog.jobs import model
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import Capabilities
-from bucketlog.leases import election, grants, heartbeat, notes, observations, parents
+from bucketlog.leases import grants, heartbeat, notes
+from bucketlog.leases.fencing import parents
+from bucketlog.leases.watching import election, observations
 from bucketlog.local import machine_cache as pools
 from bucketlog.local import state_db as database
 from bucketlog.local import table

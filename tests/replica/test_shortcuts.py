@@ -21,9 +21,9 @@ from bucketlog.protocol.polling import Polling
 from bucketlog.replica.mirror_trust import NEVER
 from bucketlog.stored_log import anchor
 from bucketlog.stored_log.end_marks import PROMPT_SPARE_S
-from bucketlog.writer.lookout import Lookout
-from bucketlog.writer.mailbox import OutgoingPost
-from bucketlog.writer.vocabulary import RequestResult
+from bucketlog.writer.inbox.mailbox import OutgoingPost
+from bucketlog.writer.policy.lookout import Lookout
+from bucketlog.writer.policy.vocabulary import RequestResult
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World

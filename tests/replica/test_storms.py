@@ -8,7 +8,7 @@ from replica.test_scarce_reads import counted_as_large, times_of
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Hint
 from bucketlog.bucket.traits import Traits, TraitSource
-from bucketlog.leases.election import WATCHERS
+from bucketlog.leases.watching.election import WATCHERS
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.virtual_storms import StormyFleet

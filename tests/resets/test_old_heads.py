@@ -11,7 +11,7 @@ from upkeep_helpers import ON_REQUEST, fill, joined_records, records
 
 import bucketlog
 from bucketlog import OutcomeUnknown, Unavailable
-from bucketlog.bucket.http import Reply
+from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import Unknown
 from bucketlog.bucket.versions import read_versions
 from bucketlog.protocol.places import RECOVERING_NOTICE

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from upkeep_helpers import ON_REQUEST, Scribbler, bulk_import, fill, head_of, joined_records, records, until
 
 from bucketlog import Conflict, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

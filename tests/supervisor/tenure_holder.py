@@ -7,7 +7,7 @@ import time
 from bucketlog import aio
 from bucketlog.errors import LeaseLost
 from bucketlog.leases.acquire import acquire
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.supervisor import commands
 from bucketlog.supervisor.children import run_child
 

@@ -18,7 +18,7 @@ from waiting import until
 import bucketlog
 from bucketlog import aio, environment, errors
 from bucketlog.leases.acquire import acquire
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.supervisor import commands
 from bucketlog.supervisor.children import run_child
 

@@ -4,8 +4,8 @@ import errno
 from unittest import mock
 
 from bucketlog.job_clock import JobClockState
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.leases.notes import Stamp
-from bucketlog.leases.tenure import Tenure
 from bucketlog.supervisor import deadline_relay
 from bucketlog.supervisor.watchdog.messages import Times, listed_times
 

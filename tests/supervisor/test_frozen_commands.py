@@ -16,12 +16,12 @@ from waiting import until
 import bucketlog
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
-from bucketlog.leases.parents import InheritedFence, ParentLease
+from bucketlog.leases.fencing.parents import InheritedFence, ParentLease
 from bucketlog.protocol.frames import Decision, Verdict
 from bucketlog.protocol.proposals import Request
 from bucketlog.supervisor.strays import create_marker
-from bucketlog.writer.fencing import may_write_again
-from bucketlog.writer.verdicts import refusal
+from bucketlog.writer.call.fencing import may_write_again
+from bucketlog.writer.call.verdicts import refusal
 from bucketlog_lab.store import Fault
 
 TRACER = """

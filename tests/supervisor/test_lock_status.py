@@ -8,7 +8,7 @@ from pathlib import Path
 
 import bucketlog
 from bucketlog.errors import NotRestored
-from bucketlog.leases import holder
+from bucketlog.leases.holding import held_lease as holder
 
 
 def lock(folder, script, **variables):

@@ -1,4 +1,4 @@
-"""How a write gets its turn: `writer/machine.py`, one story at a time."""
+"""How a write gets its turn: `writer/policy/machine.py`, one story at a time."""
 
 from itertools import pairwise
 
@@ -7,9 +7,9 @@ from writer_story import GET_S, NOBODY, PUT_S, WriterStory
 
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.tuning import Tuning
-from bucketlog.writer import timing
-from bucketlog.writer.machine import State
-from bucketlog.writer.vocabulary import RequestResult
+from bucketlog.writer.policy import timing
+from bucketlog.writer.policy.machine import State
+from bucketlog.writer.policy.vocabulary import RequestResult
 
 story = transcribed("writer")
 

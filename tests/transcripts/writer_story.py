@@ -1,4 +1,4 @@
-"""Drives `writer/machine.py` as `writer/driver.py` does, against a `head` that is a variable."""
+"""Drives `writer/policy/machine.py` as `writer/driver.py` does, against a `head` that is a variable."""
 
 from functools import partial
 from random import Random
@@ -9,9 +9,9 @@ from transcripts import Story, position
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
-from bucketlog.writer.machine import Machine, State
-from bucketlog.writer.timing import LINGER_S
-from bucketlog.writer.vocabulary import (
+from bucketlog.writer.policy.machine import Machine, State
+from bucketlog.writer.policy.timing import LINGER_S
+from bucketlog.writer.policy.vocabulary import (
     Ask,
     Facts,
     Heard,

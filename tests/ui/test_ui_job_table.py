@@ -12,7 +12,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.errors import Conflict
 from bucketlog.jobs.ledger import keys
 from bucketlog.local.view import LocalView
-from bucketlog.questions import parallel
+from bucketlog.queries import parallel
 from bucketlog.tuning import Tuning
 from bucketlog.ui import job_table
 from bucketlog.ui.job_counts import Selection

@@ -52,7 +52,7 @@ async def test_a_call_that_a_rewind_overtakes_is_a_conflict(call, failing, after
 
 @virtual
 async def test_a_write_that_has_read_head_needs_no_date_to_be_refused(monkeypatch):
-    monkeypatch.setattr("bucketlog.writer.lineage._had_begun_by", lambda *_: asyncio.sleep(0, True))
+    monkeypatch.setattr("bucketlog.writer.call.lineage._had_begun_by", lambda *_: asyncio.sleep(0, True))
     with World() as world:
         a, b = await used_checkouts(world)
         world.bucket.inject("unsent", "PUT", client="a")

@@ -13,7 +13,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.tuning import Tuning
-from bucketlog.writer.round_builder import RoundBuilder
+from bucketlog.writer.round.builder import RoundBuilder
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

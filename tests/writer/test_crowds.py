@@ -19,10 +19,11 @@ from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import decode_outline
-from bucketlog.resets.salvage import rounds_in
+from bucketlog.recovery.salvage import rounds_in
 from bucketlog.tuning import Tuning
-from bucketlog.writer import listener, timing
-from bucketlog.writer.vocabulary import InboxMode
+from bucketlog.writer.inbox import listener
+from bucketlog.writer.policy import timing
+from bucketlog.writer.policy.vocabulary import InboxMode
 from bucketlog_lab.simulation import virtual
 
 

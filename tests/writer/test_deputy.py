@@ -9,7 +9,7 @@ from writer.test_shared_posts import write
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
-from bucketlog.writer import timing
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
 
 WRITERS = 16

@@ -7,8 +7,9 @@ from writer.test_combining import front, s3_world, start_writers, the_combiner, 
 from writer.test_crowds import leave_posts
 
 from bucketlog.protocol import names
-from bucketlog.writer import driver, listener
-from bucketlog.writer.inbox import Inbox
+from bucketlog.writer import driver
+from bucketlog.writer.inbox import listener
+from bucketlog.writer.inbox.place import Inbox
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 

@@ -23,8 +23,8 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.proposals import window_of
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import Replica
-from bucketlog.writer import naming, unsettled
-from bucketlog.writer.packing import Packer
+from bucketlog.writer.call import naming, unsettled
+from bucketlog.writer.call.packing import Packer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

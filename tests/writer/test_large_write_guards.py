@@ -14,8 +14,8 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.judge import RecentRounds
 from bucketlog.protocol.proposals import Proposal, decode_posts
 from bucketlog.tuning import Tuning
-from bucketlog.writer.large import LargeCommit, Overtaken
-from bucketlog.writer.right_of_way import Claimed, RightOfWay
+from bucketlog.writer.call.large import LargeCommit, Overtaken
+from bucketlog.writer.round.right_of_way import Claimed, RightOfWay
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

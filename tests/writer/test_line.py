@@ -15,9 +15,9 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.judge import Judge, RecentRounds
 from bucketlog.protocol.proposals import Post, Request
 from bucketlog.protocol.records import Writes
-from bucketlog.writer.pending import PendingWrites
-from bucketlog.writer.right_of_way import Claimed
-from bucketlog.writer.waiting_room import WaitingRoom
+from bucketlog.writer.call.pending import PendingWrites
+from bucketlog.writer.policy.waiting_room import WaitingRoom
+from bucketlog.writer.round.right_of_way import Claimed
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 

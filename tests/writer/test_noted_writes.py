@@ -3,7 +3,7 @@
 import pytest
 from noted import noted_on
 
-from bucketlog.writer.naming import naming_writes
+from bucketlog.writer.call.naming import naming_writes
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

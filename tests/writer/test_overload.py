@@ -7,8 +7,9 @@ from contextlib import nullcontext
 import pytest
 
 from bucketlog import Unavailable
-from bucketlog.writer import commit, timing
-from bucketlog.writer.machine import Machine
+from bucketlog.writer import commit
+from bucketlog.writer.policy import timing
+from bucketlog.writer.policy.machine import Machine
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 

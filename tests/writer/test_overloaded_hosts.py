@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from bucketlog.protocol.head import CombinerInfo, first_head
 from bucketlog.protocol.position import genesis
 from bucketlog.replica.state import Known
-from bucketlog.writer.posting import Posting
-from bucketlog.writer.timing import ROUND_S, round_gap_s
-from bucketlog.writer.vocabulary import Facts, Look, Send, WaitingWrite
+from bucketlog.writer.policy.posting import Posting
+from bucketlog.writer.policy.timing import ROUND_S, round_gap_s
+from bucketlog.writer.policy.vocabulary import Facts, Look, Send, WaitingWrite
 
 
 def wait_in_vain(posting, crowd, now, seconds, late_s=0.0, is_missed=False, carried=0, **load):

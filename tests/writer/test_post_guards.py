@@ -14,7 +14,7 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, Turn, decode_posts, new_id
 from bucketlog.tuning import Tuning
-from bucketlog.writer.pending import SendGuard, Write
+from bucketlog.writer.call.pending import SendGuard, Write
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

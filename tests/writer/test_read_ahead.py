@@ -12,9 +12,9 @@ from bucketlog import Conflict
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.writer import timing
-from bucketlog.writer.read_ahead import ReadAhead
-from bucketlog.writer.round_builder import RoundBuilder
+from bucketlog.writer.policy import timing
+from bucketlog.writer.round.builder import RoundBuilder
+from bucketlog.writer.round.read_ahead import ReadAhead
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

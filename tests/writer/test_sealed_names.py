@@ -19,10 +19,11 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.protocol.proposals import Post, Proposal, decode_posts, new_id
 from bucketlog.protocol.sealed_names import Seal
-from bucketlog.resets.strangers import _is_ours
+from bucketlog.recovery.strangers import _is_ours
 from bucketlog.tuning import Tuning
-from bucketlog.writer import driver, timing
-from bucketlog.writer.listener import Listener
+from bucketlog.writer import driver
+from bucketlog.writer.inbox.listener import Listener
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.request_faults import REFUSALS
 from bucketlog_lab.simulation.world import World

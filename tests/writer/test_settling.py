@@ -8,9 +8,9 @@ from bucketlog import Error, OutcomeUnknown, Unavailable
 from bucketlog.local.disk import add_flag
 from bucketlog.protocol.frames import ID_BYTES
 from bucketlog.replica.log import Log
-from bucketlog.writer.order import numbers
+from bucketlog.writer.call.interruptions import numbers
+from bucketlog.writer.call.unsettled import UnsettledWrites
 from bucketlog.writer.settling import Settler
-from bucketlog.writer.unsettled import UnsettledWrites
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 

@@ -12,8 +12,8 @@ from bucketlog import Unavailable
 from bucketlog.errors import Corrupt, OutcomeUnknown
 from bucketlog.protocol import names
 from bucketlog.protocol.proposals import Proposal, decode_posts
-from bucketlog.writer import timing
-from bucketlog.writer.outbox import Outbox
+from bucketlog.writer.inbox.outbox import Outbox
+from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.loop import running_loop
 

@@ -14,9 +14,9 @@ from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_
 
 import bucketlog
 from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, threads
-from bucketlog.leases import releases
+from bucketlog.leases.fencing import releases
 from bucketlog.replica.replica import Replica
-from bucketlog.writer import calls
+from bucketlog.writer.call import calls
 from bucketlog_lab.store import Fault
 
 LOOPS = {"asyncio": asyncio.new_event_loop, "uvloop": uvloop.new_event_loop}

@@ -19,10 +19,10 @@ from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.stored_log.trail import TRAIL
 from bucketlog.tasks import Flag
 from bucketlog.tuning import Tuning
-from bucketlog.writer import large
-from bucketlog.writer.pending import SendGuard, Write
-from bucketlog.writer.preparations import Preparations
-from bucketlog.writer.unsettled import UnsettledWrites
+from bucketlog.writer.call import large
+from bucketlog.writer.call.pending import SendGuard, Write
+from bucketlog.writer.call.unsettled import UnsettledWrites
+from bucketlog.writer.round.preparations import Preparations
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
 

@@ -24,7 +24,7 @@ from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.settings import require_general_purpose
 from bucketlog.checkout import Checkout, Holds
 from bucketlog.errors import Error, InvalidInput, Unfinished
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import (
     is_number,

@@ -29,8 +29,8 @@ from bucketlog.api.writes import AsyncWriteHandle, AsyncWrites
 from bucketlog.checkout import CLOSED, Collected
 from bucketlog.errors import Corrupt, Diverged, Error, LeaseLost
 from bucketlog.history.events import Event, LineageChanged
+from bucketlog.leases.fencing.leaving import always_left
 from bucketlog.leases.grants import DEFAULT_TTL_S
-from bucketlog.leases.leaving import always_left
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import encode_key
 from bucketlog.tasks import call_on

@@ -53,7 +53,7 @@ from bucketlog.checkout import Checkout, TrackedCall, internal_writes, naming_wr
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Diverged, InvalidInput, NotLive, Unavailable
 from bucketlog.history.events import Commit, Difference, Event, Reverted
-from bucketlog.leases.fences import (
+from bucketlog.leases.fencing.fences import (
     borrowed_clock,
     own_fences,
     unfenced,
@@ -182,7 +182,7 @@ class AsyncDatabase(AsyncAdministration):
         conditions: Any = None
         order: Any = None
         if where is not None or fields is not None or sort is not None:  # read once, since the scan may be tried again
-            from bucketlog.questions.search import Question
+            from bucketlog.queries.search import Question
 
             question = Question.of(key_range(prefix, start, end), reverse, limit, where, fields, sort)
             conditions, fields, order = question.conditions, question.fields, question.order
@@ -552,7 +552,7 @@ class AsyncDatabase(AsyncAdministration):
         None if nobody holds it, or if it does not have that `generation`. A job must be cancelled first.
         """
         from bucketlog.jobs.ledger.manage import with_broken_grant
-        from bucketlog.leases.breaking import break_lease
+        from bucketlog.leases.watching.breaking import break_lease
 
         message = require_message(message)
         if generation is not None:

@@ -13,7 +13,7 @@ from bucketlog.api.thread import LoopThread
 from bucketlog.checkout import Checkout
 
 if TYPE_CHECKING:
-    from bucketlog.leases.tenure import Tenure
+    from bucketlog.leases.holding.tenure import Tenure
 
 
 class JobLease:

@@ -17,7 +17,7 @@ from bucketlog.checkout import Holds, naming_writes
 from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.checkout.reading_back import reading_back
 from bucketlog.errors import Error, InvalidInput, OutcomeUnknown, Unfinished
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import require_limit
 from bucketlog.protocol.proposals import Request

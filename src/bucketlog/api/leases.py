@@ -13,15 +13,15 @@ from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout import Checkout, Fence
 from bucketlog.errors import InvalidInput, LeaseLost
 from bucketlog.leases import grants
-from bucketlog.leases.fences import Surroundings, inside, known_fences, new_block
-from bucketlog.leases.leaving import always_left
-from bucketlog.leases.unanswered import settle_from_log
+from bucketlog.leases.fencing.fences import Surroundings, inside, known_fences, new_block
+from bucketlog.leases.fencing.leaving import always_left
+from bucketlog.leases.fencing.unanswered import settle_from_log
 from bucketlog.protocol.documents import is_number
 from bucketlog.tasks import call_on, retrieve_failure, start_lazily
 
 if TYPE_CHECKING:
+    from bucketlog.leases.holding.tenure import Tenure
     from bucketlog.leases.regaining import Holding
-    from bucketlog.leases.tenure import Tenure
 
 
 class LeaseBlock:
@@ -136,8 +136,8 @@ class AsyncLease(Held, AsyncWrites):
 
 
 async def open_grants(checkout: Checkout, offline: bool) -> list[LeaseInfo]:
-    from bucketlog.leases.expiry import survey
-    from bucketlog.leases.observations import Observations
+    from bucketlog.leases.watching.expiry import survey
+    from bucketlog.leases.watching.observations import Observations
 
     if offline:
         return [LeaseInfo.of(grant, None) for grant in await checkout.read(grants.open_grants, None)]

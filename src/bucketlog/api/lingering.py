@@ -8,7 +8,7 @@ from typing import Final
 
 from bucketlog.api.running_loop import RunningLoop
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.identity import identity_digest
+from bucketlog.bucket.credentials.identity import identity_digest
 
 _LINGER_S: Final = 1.0
 

@@ -20,8 +20,8 @@ from bucketlog.bucket.traits import Traits
 from bucketlog.checkout import naming_writes, outlast_doubt
 from bucketlog.environment import Environment
 from bucketlog.errors import Error, InvalidInput, Unfinished
-from bucketlog.leases.fences import ambient_fences
-from bucketlog.leases.holders_above import announce
+from bucketlog.leases.fencing.ancestor_holders import announce
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.folder import shadow_outer_checkout
 from bucketlog.places.finding import Search
 from bucketlog.protocol.documents import require_message
@@ -158,9 +158,9 @@ async def recover_async(
     from bucketlog.copies.unlisted import late_in, shared_in
     from bucketlog.jobs.output.output import pruned_in
     from bucketlog.maintenance.mirror import empty_mirrors_left
-    from bucketlog.resets.recovered_outputs import JobOutputs
-    from bucketlog.resets.recovery import recover
-    from bucketlog.resets.waivers import Waivers
+    from bucketlog.recovery.recovered_outputs import JobOutputs
+    from bucketlog.recovery.recovery import recover
+    from bucketlog.recovery.waivers import Waivers
 
     message = require_message(message)
     if to is None and (force or any(each is not None for each in (endpoint, profile, sse, sse_kms_key_id))):

@@ -6,7 +6,7 @@ from typing import Any, TypeVar, cast
 
 from bucketlog.checkout import Holds, untracked_if_inherited
 from bucketlog.job_clock import on_clock
-from bucketlog.leases.fences import writers_clock
+from bucketlog.leases.fencing.fences import writers_clock
 
 Method = TypeVar("Method", bound=Callable[..., Coroutine[Any, Any, Any]])
 

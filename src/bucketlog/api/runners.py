@@ -10,7 +10,7 @@ from bucketlog.api.handles import Through, tracked
 from bucketlog.api.ordering import ordered
 from bucketlog.api.writes import AsyncWrites
 from bucketlog.checkout.long_reads import read_off_the_loop
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.protocol.documents import require_message
 
 if TYPE_CHECKING:

@@ -6,7 +6,7 @@ import threading
 from contextlib import suppress
 from typing import NamedTuple
 
-from bucketlog.bucket.forks import hold_during_forks
+from bucketlog.bucket.http.forks import hold_during_forks
 from bucketlog.errors import Error
 from bucketlog.standard_streams import fill_closed_streams
 from bucketlog.tasks import stop

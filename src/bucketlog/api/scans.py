@@ -14,11 +14,11 @@ from bucketlog.api.results import Group, Record
 from bucketlog.errors import Error
 from bucketlog.local.view import Columns
 from bucketlog.protocol.documents import decode_value
-from bucketlog.questions.endings import all_of
+from bucketlog.queries.endings import all_of
 
 if TYPE_CHECKING:
-    from bucketlog.questions.search import Source
-    from bucketlog.questions.totals import Tally
+    from bucketlog.queries.search import Source
+    from bucketlog.queries.totals import Tally
 
 T = TypeVar("T")
 
@@ -99,7 +99,7 @@ class Scan:
 
     @cached_property
     def _source(self) -> Source:
-        from bucketlog.questions.search import Listed
+        from bucketlog.queries.search import Listed
 
         return self._search() if self._search else Listed(self._batches)
 
@@ -174,13 +174,13 @@ class Scan:
 
     def __arrow_c_stream__(self, requested_schema: object = None) -> object:
         """The records as a table, for DuckDB, Polars and pyarrow. Each call gives them all, as DuckDB asks twice."""
-        from bucketlog.questions.arrow import arrow_stream
+        from bucketlog.queries.arrow import arrow_stream
 
         return arrow_stream(self._repeatable_source, requested_schema)
 
     @cached_property
     def _repeatable_source(self) -> Source:
-        from bucketlog.questions.search import Listed
+        from bucketlog.queries.search import Listed
 
         return self._source if self._search else Listed(list(self._read_by(chain(self._batches))))
 
@@ -206,7 +206,7 @@ class Scan:
         return groups
 
     def _tally(self, fields: Iterable[str], sum: str | Iterable[str]) -> Tally:
-        from bucketlog.questions.totals import Tally
+        from bucketlog.queries.totals import Tally
 
         return self._read_by(Tally(self._source, fields, [sum] if isinstance(sum, str) else sum))
 

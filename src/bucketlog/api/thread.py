@@ -12,11 +12,11 @@ from queue import Empty, SimpleQueue
 from typing import Any, TypeVar, cast
 
 from bucketlog.api.running_loop import CallersLoop, RunningLoop
-from bucketlog.bucket.forks import FORKED
+from bucketlog.bucket.http.forks import FORKED
 from bucketlog.checkout import CLOSED, BlockingCall, naming_writes
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.job_clock import on_clock
-from bucketlog.leases.fences import borrowed_clock
+from bucketlog.leases.fencing.fences import borrowed_clock
 from bucketlog.tasks import call_on
 
 A = TypeVar("A")

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any, Generic, Self, TypeVar
 from bucketlog.api.records import KeyList, read_record
 from bucketlog.api.results import Group, Names, Record
 from bucketlog.api.scans import Scan
-from bucketlog.bucket.forks import FORKED
+from bucketlog.bucket.http.forks import FORKED
 from bucketlog.checkout import Collected
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Error
@@ -21,7 +21,7 @@ from bucketlog.protocol.documents import encode_key, encode_text, key_range, req
 
 if TYPE_CHECKING:
     from bucketlog.local.pins import Pins
-    from bucketlog.questions.search import Search
+    from bucketlog.queries.search import Search
 
 T = TypeVar("T")
 Where = Iterable[Sequence[Any]]  # each a field, an operator and a value
@@ -131,7 +131,7 @@ class View:
         return Names(chain.from_iterable(self._names(prefix, limit)), self.commit, self.lineage)
 
     def _names(self, prefix: str, limit: int | None) -> Iterator[list[str]]:
-        from bucketlog.questions.names import names_under
+        from bucketlog.queries.names import names_under
 
         require_limit(limit)
         try:
@@ -148,7 +148,7 @@ class View:
         fields: object,
         sort: object = None,
     ) -> "Search":
-        from bucketlog.questions.search import Question, Search
+        from bucketlog.queries.search import Question, Search
 
         question = Question.of(keys, reverse, limit, where, fields, sort)
         return Search(self._view, question, self._env, self._folder, self._damaged)

@@ -12,7 +12,7 @@ from bucketlog.api.handles import Handle, tracked
 from bucketlog.api.ordering import ordered_as
 from bucketlog.api.prefixes import delete_in_steps
 from bucketlog.api.results import Outcome, Saved, Transacted
-from bucketlog.bucket.forks import FORKED
+from bucketlog.bucket.http.forks import FORKED
 from bucketlog.checkout import (
     CLOSED,
     Checkout,
@@ -26,7 +26,7 @@ from bucketlog.checkout import (
 )
 from bucketlog.errors import Error, InvalidInput
 from bucketlog.history.messages import naming_job
-from bucketlog.leases.fences import ambient_fences, job_among
+from bucketlog.leases.fencing.fences import ambient_fences, job_among
 from bucketlog.protocol.documents import build_request, encode_key
 from bucketlog.protocol.proposals import Request, parse_id
 from bucketlog.tasks import Progress

@@ -13,7 +13,7 @@ from typing import TypeVar
 from weakref import ref
 
 from bucketlog.bucket.checksums import is_etag_of
-from bucketlog.bucket.credentials import AWAITING_KEYS
+from bucketlog.bucket.credentials.keys import AWAITING_KEYS
 from bucketlog.bucket.download_window import DownloadWindow
 from bucketlog.bucket.interface import (
     CREATE,

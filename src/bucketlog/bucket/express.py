@@ -10,8 +10,8 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.bucket import replies
-from bucketlog.bucket.credentials import Credentials, Resolver
-from bucketlog.bucket.http import Reply
+from bucketlog.bucket.credentials.keys import Credentials, Resolver
+from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import DIRECTORY, Hint, Unknown, Version
 from bucketlog.bucket.replication import ReplicationGuard
 from bucketlog.bucket.s3 import S3Bucket

@@ -6,7 +6,7 @@ Only a reply with an object's bytes is sure to bear the mark of replication: Min
 import math
 from typing import Final
 
-from bucketlog.bucket.http import Reply
+from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.errors import InvalidInput
 from bucketlog.protocol.names import HEAD

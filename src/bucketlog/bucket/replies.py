@@ -9,7 +9,7 @@ from urllib.parse import unquote_plus
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.http import Reply
+from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import Deleted, Fetched, Hint, Listed, NotModified, Page, Stored, Unknown
 from bucketlog.bucket.settings import Endpoint, parse_endpoint
 from bucketlog.bucket.timekeeping import parse_date

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 
 from bucketlog.bucket import lifecycle, replies
 from bucketlog.bucket.checksums import has_checksum_of
-from bucketlog.bucket.credentials import Credentials, Resolver
-from bucketlog.bucket.dialer import Dialer
-from bucketlog.bucket.http import Pool, Reply
+from bucketlog.bucket.credentials.keys import Credentials, Resolver
+from bucketlog.bucket.http.connections import Pool, Reply
+from bucketlog.bucket.http.dialer import Dialer
 from bucketlog.bucket.interface import (
     CREATE,
     GENERAL_PURPOSE,

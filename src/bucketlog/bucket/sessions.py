@@ -8,7 +8,7 @@ from typing import ClassVar, Final
 from msgspec import Struct
 
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, Retry
-from bucketlog.bucket.credentials import Credentials
+from bucketlog.bucket.credentials.keys import Credentials
 from bucketlog.bucket.interface import Hint, Unknown
 from bucketlog.bucket.settings import Settings
 from bucketlog.environment import Environment

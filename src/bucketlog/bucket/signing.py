@@ -5,7 +5,7 @@ import hmac
 import time
 from functools import lru_cache
 
-from bucketlog.bucket.credentials import Credentials
+from bucketlog.bucket.credentials.keys import Credentials
 
 
 def signed_head(

@@ -3,7 +3,7 @@
 from typing import NamedTuple
 from urllib.parse import unquote_plus
 
-from bucketlog.bucket.http import Reply
+from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import Hint, Unknown, Version
 from bucketlog.bucket.replies import read_document
 

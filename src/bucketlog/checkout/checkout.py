@@ -52,19 +52,19 @@ from bucketlog.replica.fetcher import fetching
 from bucketlog.replica.log import Log
 from bucketlog.replica.replica import NOT_RESTORED
 from bucketlog.tasks import Children, Progress, retrieve_failure, stop
-from bucketlog.writer.calls import as_one_call, current_place, earlier_runs, queued_lineage
-from bucketlog.writer.fencing import Fence
-from bucketlog.writer.large import LargeWrite, Untouched
-from bucketlog.writer.line import Holds, Line, Place, current_line
-from bucketlog.writer.lineage import CallLineage
-from bucketlog.writer.order import behind_interrupted
-from bucketlog.writer.tracking import tracked_call
-from bucketlog.writer.unsettled import UnsettledWrites
+from bucketlog.writer.call.calls import as_one_call, current_place, earlier_runs, queued_lineage
+from bucketlog.writer.call.fencing import Fence
+from bucketlog.writer.call.interruptions import behind_interrupted
+from bucketlog.writer.call.large import LargeWrite, Untouched
+from bucketlog.writer.call.line import Holds, Line, Place, current_line
+from bucketlog.writer.call.lineage import CallLineage
+from bucketlog.writer.call.tracking import tracked_call
+from bucketlog.writer.call.unsettled import UnsettledWrites
 
 if TYPE_CHECKING:
+    from bucketlog.writer.caller_order import Sequencer
     from bucketlog.writer.commit import Committer
     from bucketlog.writer.driver import Writer
-    from bucketlog.writer.sequencer import Sequencer
 
 T = TypeVar("T")
 
@@ -165,7 +165,7 @@ class Checkout:
 
     @cached_property
     def _sequencer(self) -> "Sequencer":
-        from bucketlog.writer.sequencer import Sequencer
+        from bucketlog.writer.caller_order import Sequencer
 
         return Sequencer(self.client, self._committer, self._unsettled, self._log, self._require_writable)
 

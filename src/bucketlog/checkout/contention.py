@@ -19,8 +19,8 @@ from bucketlog.local.copy import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, State, Writes, prefix_end, shared_prefix, version_of
 from bucketlog.tasks import Flag, start_lazily, stop
-from bucketlog.writer.naming import internal_writes
-from bucketlog.writer.right_of_way import LONGEST_CLAIM_S, Claimed
+from bucketlog.writer.call.naming import internal_writes
+from bucketlog.writer.round.right_of_way import LONGEST_CLAIM_S, Claimed
 
 TICKETS = SYSTEM + b"turns/"
 _LONGEST_AT_FRONT_S = 3.0  # then the next in line removes the tickets ahead, since their holders may be dead

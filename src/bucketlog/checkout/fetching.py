@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Final, Protocol, TypeVar
 
 from bucketlog.bucket.client import logger
-from bucketlog.bucket.forks import FORKED
+from bucketlog.bucket.http.forks import FORKED
 from bucketlog.errors import CLOSED, Error, NotFetched
 from bucketlog.job_clock import JobClock, on_clock
 from bucketlog.local.copy import LocalCopy

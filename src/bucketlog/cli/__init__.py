@@ -20,7 +20,9 @@ def main() -> None:
         gc.disable()  # imports make much that lasts, and next to no garbage
         fill_closed_streams()
         connections = _dial_early(sys.argv[1:])
-        from bucketlog.bucket.handshakes import shaking_hands  # only now: it takes longer than a host's whole answer
+        from bucketlog.bucket.http.handshakes import (
+            shaking_hands,  # only now: it takes longer than a host's whole answer
+        )
 
         with shaking_hands(connections):
             if _BARE.isdisjoint(sys.argv[1:]):  # a wrong guess only costs time
@@ -39,7 +41,7 @@ def main() -> None:
 
 def _dial_early(words: list[str]) -> int:
     """By a guess at what the line means. A wrong one only wastes a connection, or the chance."""
-    from bucketlog.bucket.head_start import head_start
+    from bucketlog.bucket.http.head_start import head_start
 
     connections = next(filter(None, map(_CONNECTIONS.get, words)), 0)
     if connections and {"--offline", "--help", "-h", "help"}.isdisjoint(words):

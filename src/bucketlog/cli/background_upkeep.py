@@ -10,7 +10,7 @@ from bucketlog.api.database import checkout_of
 from bucketlog.api.opening import open_async
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.machine_cache import PartPool, PoolClaim, SharedFiles
 from bucketlog.operating_system import find_python, with_python_path
 from bucketlog.tasks import stop

@@ -19,9 +19,9 @@ from bucketlog.cli.session import HOSTS_SHARE, Session
 from bucketlog.errors import Conflict, Error
 from bucketlog.handoff.host import Caller
 from bucketlog.handoff.line import COMMANDS, LINEAGE, WANTS_INPUT, WANTS_KEYS
-from bucketlog.leases.ancestry import leases_of
-from bucketlog.leases.fences import inherited_fences
-from bucketlog.leases.holders_above import descent_of, holders_fences, holders_of
+from bucketlog.leases.fencing.ancestor_holders import descent_of, holders_fences, holders_of
+from bucketlog.leases.fencing.ancestry import leases_of
+from bucketlog.leases.fencing.fences import inherited_fences
 from bucketlog.leases.notes import leases_folder
 from bucketlog.local.folder import open_folder
 from bucketlog.protocol.proposals import Request

@@ -8,7 +8,7 @@ import threading
 import time
 from typing import Any
 
-from bucketlog.bucket.handshakes import command_loop
+from bucketlog.bucket.http.handshakes import command_loop
 from bucketlog.checkout import naming_writes, noted_ids
 from bucketlog.cli.options import Run
 from bucketlog.cli.session import Session

@@ -108,7 +108,7 @@ def address(text: str) -> tuple[str, int]:
 
 
 def condition(text: str) -> Sequence[Any]:
-    from bucketlog.questions.conditions import parse_condition
+    from bucketlog.queries.conditions import parse_condition
 
     try:
         return parse_condition(text)
@@ -117,7 +117,7 @@ def condition(text: str) -> Sequence[Any]:
 
 
 def list_member(text: str) -> tuple[str, Any]:
-    from bucketlog.questions.conditions import json_or_text
+    from bucketlog.queries.conditions import json_or_text
 
     field, _, value = text.partition("=")
     if not (field and value):  # more often an unset variable than a wish

@@ -92,7 +92,7 @@ class Session:
     async def open_to_write_records(self) -> AsyncIterator[AsyncWrites]:
         """Like `open_to_write`, without loading the rest of the API."""
         from bucketlog.api.writes import AsyncWrites
-        from bucketlog.leases.holders_above import announce
+        from bucketlog.leases.fencing.ancestor_holders import announce
 
         async with self.open_bare() as checkout:
             announce()

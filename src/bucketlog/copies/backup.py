@@ -48,12 +48,12 @@ from bucketlog.protocol.index import EarlierHistory, SnapshotRef
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.places import Forward, Home, backup_head, recovery_reservation
 from bucketlog.protocol.segments import SegmentRef, decode_segment
-from bucketlog.resets.erased import kept_by_move, require_no_earlier_try, rounds_below
-from bucketlog.resets.garbage import delete_garbage, list_with_files
-from bucketlog.resets.head_status import HeadStatus, examine, leads_to, occupied, replace_head
-from bucketlog.resets.outputs import find_unlisted, list_outputs, send_outputs, sound_outputs
-from bucketlog.resets.scratch_checkout import records_at
-from bucketlog.resets.strangers import require_no_strangers
+from bucketlog.recovery.erased import kept_by_move, require_no_earlier_try, rounds_below
+from bucketlog.recovery.garbage import delete_garbage, list_with_files
+from bucketlog.recovery.head_status import HeadStatus, examine, leads_to, occupied, replace_head
+from bucketlog.recovery.outputs import find_unlisted, list_outputs, send_outputs, sound_outputs
+from bucketlog.recovery.scratch_checkout import records_at
+from bucketlog.recovery.strangers import require_no_strangers
 from bucketlog.snapshots.reports import Backup
 from bucketlog.stored_log.live_files import LOST_FILE_ADVICE, live_files
 from bucketlog.stored_log.put_back import require_not_put_back

@@ -23,7 +23,7 @@ from bucketlog.protocol.places import AMAZON, Home, is_same_endpoint, show_endpo
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Proposal, Request
 from bucketlog.protocol.records import Changes
-from bucketlog.resets import noted_home
+from bucketlog.recovery import noted_home
 
 
 async def change_endpoints(

@@ -33,10 +33,10 @@ from bucketlog.copies.unlisted import shared_in
 from bucketlog.errors import Conflict, Error, LeaseLost, Unavailable, Unfinished
 from bucketlog.jobs.ledger import keys
 from bucketlog.jobs.output import output
-from bucketlog.leases import expiry
 from bucketlog.leases.grants import JOB_LEASES, Grant, open_grants
 from bucketlog.leases.heartbeat import arrival, departure
-from bucketlog.leases.observations import Observations
+from bucketlog.leases.watching import expiry
+from bucketlog.leases.watching.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.collection import first_collected_round, garbage_test
 from bucketlog.maintenance.mirror import empty_mirrors_left
@@ -52,10 +52,10 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import new_id
 from bucketlog.protocol.records import prefix_end, show_key, version_of
 from bucketlog.protocol.segments import encode_segment
-from bucketlog.resets.erased import delete_left_behind, kept_by_move, rounds_below
-from bucketlog.resets.garbage import delete_garbage, list_with_files
-from bucketlog.resets.handovers import has_opened, shed_handover
-from bucketlog.resets.head_status import (
+from bucketlog.recovery.erased import delete_left_behind, kept_by_move, rounds_below
+from bucketlog.recovery.garbage import delete_garbage, list_with_files
+from bucketlog.recovery.handovers import has_opened, shed_handover
+from bucketlog.recovery.head_status import (
     HeadStatus,
     examine,
     forward_between,
@@ -64,7 +64,7 @@ from bucketlog.resets.head_status import (
     leads_to,
     replace_head,
 )
-from bucketlog.resets.scratch_checkout import Records, records_at
+from bucketlog.recovery.scratch_checkout import Records, records_at
 from bucketlog.snapshots.reports import Move
 from bucketlog.stored_log.anchor import Reached, raise_anchor
 from bucketlog.stored_log.end_marks import read_end_mark

@@ -10,8 +10,8 @@ from bucketlog.maintenance.collection import garbage_test
 from bucketlog.places.residence import new_home
 from bucketlog.protocol import names
 from bucketlog.protocol.head import Head
-from bucketlog.resets.garbage import list_with_files
-from bucketlog.resets.scratch_checkout import records_at
+from bucketlog.recovery.garbage import list_with_files
+from bucketlog.recovery.scratch_checkout import records_at
 
 
 async def find_gone(copier: Copier, to: BucketClient, prefix: str) -> set[str]:

@@ -45,9 +45,9 @@ from bucketlog.protocol.places import Handover, closed_head, handover_in, show_e
 from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes, version_of
-from bucketlog.resets.head_status import HeadStatus, examine, forward_between, leads_to, replace_head
-from bucketlog.resets.salvage import rounds_in
-from bucketlog.resets.scratch_checkout import records_at
+from bucketlog.recovery.head_status import HeadStatus, examine, forward_between, leads_to, replace_head
+from bucketlog.recovery.salvage import rounds_in
+from bucketlog.recovery.scratch_checkout import records_at
 from bucketlog.snapshots.reports import Retirement
 from bucketlog.stored_log.end_marks import mark_end
 from bucketlog.stored_log.put_back import predates_a_collection

@@ -22,7 +22,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import Lineage
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, SYSTEM, Changes, show_key
-from bucketlog.resets.scratch_checkout import Records
+from bucketlog.recovery.scratch_checkout import Records
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.trail import read_proven_rounds
 

@@ -112,7 +112,7 @@ class Call:
 
     def _find_keys(self, seconds: str, *command: str) -> bytes:
         """Empty if the program fails, or is still running by then."""
-        from bucketlog.bucket.early_keys import EarlyRun
+        from bucketlog.bucket.credentials.early_keys import EarlyRun
 
         run, began_at = EarlyRun(list(command)), time.monotonic()
         self._is_blocked = True

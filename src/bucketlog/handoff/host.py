@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-from bucketlog.bucket.identity import settings_digest
+from bucketlog.bucket.credentials.identity import settings_digest
 from bucketlog.handoff.line import ALIVE, EXIT, MOST_BYTES, SILENCE_S, WRITE_ID, Request, address_of, is_equal, peer_of
 from bucketlog.handoff.note import write_in_note
 from bucketlog.tasks import Children, stop

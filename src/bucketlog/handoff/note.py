@@ -1,7 +1,7 @@
 """A caller's file under `sending`, so that the checkout's next write settles the caller's if that is killed.
 
 The caller holds the lock, and the host writes the id, since a caller may die with an id unread in its socket.
-`bucketlog.writer.unsettled` reads it as it does any process's.
+`bucketlog.writer.call.unsettled` reads it as it does any process's.
 """
 
 import fcntl

@@ -22,7 +22,7 @@ from bucketlog.jobs.schedules.removals import Agreed, require_agreed
 from bucketlog.jobs.schedules.schedule_changes import Action, Planner, schedule_removal
 from bucketlog.jobs.triggers import triggers
 from bucketlog.jobs.triggers.triggers import TriggerTerms
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.channels import setting_channels
 from bucketlog.maintenance.expiry.expired import Expired, wait_out_rounding

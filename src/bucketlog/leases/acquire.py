@@ -12,14 +12,14 @@ from bucketlog.checkout import Checkout, Fence, internal_writes, may_write_again
 from bucketlog.errors import Conflict, Error, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases import grants
-from bucketlog.leases.election import SweeperElection
-from bucketlog.leases.expiry import Liveness, examine, seems_abandoned
-from bucketlog.leases.fences import PlainFence
+from bucketlog.leases.fencing.fences import PlainFence
 from bucketlog.leases.grants import DEFAULT_TTL_S, RECOVERY, Grant, Terms, describe
-from bucketlog.leases.holder import HeldLease, commit_and_settle
-from bucketlog.leases.holdings import holdings_of
+from bucketlog.leases.holding.held_lease import HeldLease, commit_and_settle
+from bucketlog.leases.holding.keeper import holdings_of
 from bucketlog.leases.line import Line
-from bucketlog.leases.observations import Observations
+from bucketlog.leases.watching.election import SweeperElection
+from bucketlog.leases.watching.expiry import Liveness, examine, seems_abandoned
+from bucketlog.leases.watching.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.frames import Decision
 from bucketlog.protocol.proposals import Request

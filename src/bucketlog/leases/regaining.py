@@ -7,11 +7,11 @@ from bucketlog.checkout import Checkout
 from bucketlog.errors import Error, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.job_clock import current_clock
 from bucketlog.leases.acquire import obtain
-from bucketlog.leases.fences import own_fences
+from bucketlog.leases.fencing.fences import own_fences
+from bucketlog.leases.fencing.releases import Release
 from bucketlog.leases.grants import read_grant
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.releases import Release
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.tasks import call_on, stop
 
 

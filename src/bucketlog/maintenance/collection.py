@@ -20,7 +20,7 @@ from bucketlog.errors import Conflict, Corrupt, Error, HistoryGone, OutcomeUnkno
 from bucketlog.history import erasures, second_passes, setting
 from bucketlog.history.dates import saved_rounds
 from bucketlog.history.reading import replanning
-from bucketlog.leases.sweeper import delete_dead_heartbeats
+from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog.local.folder import asides_of, kept_copies
 from bucketlog.local.imports import KEPT_FOR_A_RERUN_S, sweep_workspaces
 from bucketlog.maintenance import census, leftovers
@@ -49,10 +49,10 @@ from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import Request, window_of
 from bucketlog.protocol.receipts import MOST_RECEIPT_BYTES, Receipt
 from bucketlog.protocol.records import Writes
-from bucketlog.resets.erased import finish_purge
-from bucketlog.resets.garbage import delete_garbage, list_with_files
-from bucketlog.resets.handovers import shed_former_handovers
-from bucketlog.resets.origins import Opening, state_opening
+from bucketlog.recovery.erased import finish_purge
+from bucketlog.recovery.garbage import delete_garbage, list_with_files
+from bucketlog.recovery.handovers import shed_former_handovers
+from bucketlog.recovery.origins import Opening, state_opening
 from bucketlog.snapshots.reports import Collection, spell_span
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.live_files import dead_piece_test

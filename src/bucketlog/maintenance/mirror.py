@@ -25,7 +25,7 @@ from bucketlog.protocol.mirroring import MOST_COPIES, Mirroring, copy_key, folde
 from bucketlog.protocol.polling import Polling
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes
-from bucketlog.resets.scratch_checkout import scratch_checkout
+from bucketlog.recovery.scratch_checkout import scratch_checkout
 from bucketlog.snapshots.reports import MirrorStatus
 
 _ANSWER_S: Final = 3.0  # a mirror is often examined or removed because it has stopped answering

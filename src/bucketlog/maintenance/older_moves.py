@@ -15,7 +15,7 @@ from bucketlog.places.departures import NOTED_PLACES, OLDER_MOVES, recorded_plac
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import State, prefix_end
-from bucketlog.resets.head_status import examine
+from bucketlog.recovery.head_status import examine
 
 _MESSAGE = re.compile(r"move from (s3://.+?) to (s3://.+?)(?:: |$)")  # the mover's own message may follow
 _OPENING_S = 3600.0  # a move opens its place this soon after it has made the home

@@ -13,7 +13,7 @@ from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.manifest import PartRef, decode_manifest
 from bucketlog.protocol.places import STOP_NOTICE, forward_in, handover_in, is_end_mark
-from bucketlog.resets.erased import ends_by
+from bucketlog.recovery.erased import ends_by
 from bucketlog.stored_log.live_files import files_of_table
 from bucketlog.stored_log.rot import with_way_out
 from bucketlog.tasks import run_each

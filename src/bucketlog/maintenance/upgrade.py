@@ -20,10 +20,10 @@ from bucketlog.bucket.interface import CREATE, WHATEVER, Fetched, Hint, Stored, 
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, LeaseHeld, NotLive, Unavailable, Unfinished
 from bucketlog.history import setting
-from bucketlog.leases.expiry import survey
 from bucketlog.leases.grants import MAINTENANCE, Grant, describe, open_grants
 from bucketlog.leases.heartbeat import outdating
-from bucketlog.leases.observations import Observations
+from bucketlog.leases.watching.expiry import survey
+from bucketlog.leases.watching.observations import Observations
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.floor import state_floor
 from bucketlog.maintenance.older_moves import Moves, unrecorded_moves
@@ -37,8 +37,8 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import Home
 from bucketlog.protocol.position import Position
 from bucketlog.protocol.proposals import LONGEST_WAIT_MS, Request, new_id
-from bucketlog.resets import noted_home
-from bucketlog.resets.superseded import note_superseded
+from bucketlog.recovery import noted_home
+from bucketlog.recovery.superseded import note_superseded
 from bucketlog.stored_log.anchor import Reached, read_anchor
 from bucketlog.stored_log.late_uploads import spare_unsealed
 from bucketlog.stored_log.put_back import require_not_put_back

@@ -17,16 +17,16 @@ from bucketlog.checkout import Checkout
 from bucketlog.environment import BOOT_VARIABLE, boot_id, boot_name, uptime_s
 from bucketlog.errors import CannotStart, DiskError, LeaseLost
 from bucketlog.job_clock import CLOCK_VARIABLE
-from bucketlog.leases.ancestry import marker_content, own_id
-from bucketlog.leases.blocks import blocks_as_parents
-from bucketlog.leases.fences import inherited_fences, parent_leases
+from bucketlog.leases.fencing.ancestor_holders import HOLDERS_VARIABLE, encode_holders
+from bucketlog.leases.fencing.ancestry import marker_content, own_id
+from bucketlog.leases.fencing.blocks import blocks_as_parents
+from bucketlog.leases.fencing.fences import inherited_fences, parent_leases
+from bucketlog.leases.fencing.labels import holders_for_program
+from bucketlog.leases.fencing.parents import FENCES_VARIABLE, ParentLease, encode_parents
 from bucketlog.leases.grants import lease_lost
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.holders_above import HOLDERS_VARIABLE, encode_holders
-from bucketlog.leases.labels import holders_for_program
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.leases.notes import Stamp, leases_folder, marker_of, remove_note
-from bucketlog.leases.parents import FENCES_VARIABLE, ParentLease, encode_parents
-from bucketlog.leases.tenure import Tenure
 from bucketlog.supervisor.commands import Stream, SupervisedCommand, Terminal
 from bucketlog.supervisor.deadline_relay import TABLES, DeadlineRelay, latest_lease
 from bucketlog.supervisor.strays import abandoned_commands, create_marker, kill_strays

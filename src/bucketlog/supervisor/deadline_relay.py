@@ -19,11 +19,11 @@ from msgspec.structs import replace
 from bucketlog.bucket.client import logger
 from bucketlog.environment import Environment
 from bucketlog.errors import LeaseLost
+from bucketlog.leases.fencing.parents import InheritedFence, ParentLease
 from bucketlog.leases.grants import TOO_LATE, lease_lost
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.leases.notes import Stamp, marker_of, remove_note, write_note
-from bucketlog.leases.parents import InheritedFence, ParentLease
-from bucketlog.leases.tenure import Tenure
 from bucketlog.supervisor.commands import SupervisedCommand
 from bucketlog.supervisor.watchdog.keeper import GRACE_S
 from bucketlog.supervisor.watchdog.messages import Order, Times

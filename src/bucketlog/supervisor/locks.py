@@ -11,9 +11,9 @@ from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.errors import CannotStart, Error, InvalidInput
 from bucketlog.leases.acquire import acquire
-from bucketlog.leases.fences import ambient_fences, require_not_under
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.parents import require_text_path
+from bucketlog.leases.fencing.fences import ambient_fences, require_not_under
+from bucketlog.leases.fencing.parents import require_text_path
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog.leases.regaining import kept_through_outages
 from bucketlog.supervisor.children import run_child
 from bucketlog.supervisor.commands import CannotExecute, foreground_group, require_own_proc, watchdog

@@ -15,7 +15,7 @@ from bucketlog.errors import InvalidInput
 from bucketlog.protocol.documents import encode_key, parse_json, require_value_limits
 from bucketlog.protocol.fields import encode_decimally
 from bucketlog.protocol.json_text import encode_decoded
-from bucketlog.questions.typed_columns import encode_each
+from bucketlog.queries.typed_columns import encode_each
 from bucketlog.transfer.csv_quoting import Dialect, cut_between_rows
 from bucketlog.transfer.csv_tables import BATCH_ROWS
 from bucketlog.transfer.json_lines import Pairs

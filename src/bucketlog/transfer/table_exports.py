@@ -9,8 +9,8 @@ from typing import IO, Any, Final
 
 from bucketlog.local.view import Columns
 from bucketlog.local.workers import raise_if_stopped
-from bucketlog.questions.search import Source
-from bucketlog.questions.tabular import Shape
+from bucketlog.queries.search import Source
+from bucketlog.queries.tabular import Shape
 from bucketlog.transfer.exported_csv import cell_of, cells_of
 from bucketlog.transfer.streams import write_until_stopped
 
@@ -37,7 +37,7 @@ def _csv_lines(shape: Shape, batch: Columns) -> tuple[int, bytes]:
 
 
 def write_parquet(source: Source, stream: IO[bytes], stop: threading.Event) -> int:
-    from bucketlog.questions.arrow import arrow_reader, pyarrow
+    from bucketlog.queries.arrow import arrow_reader, pyarrow
 
     reader, count, size = arrow_reader(source, partial(raise_if_stopped, stop)), 0, 0
     group: list[Any] = []

@@ -24,8 +24,8 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.model import DEFAULT_KEEP_DAYS, DEFAULT_QUEUE, JobState
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.records import prefix_end
-from bucketlog.questions.filters import Filter
-from bucketlog.questions.passes import pass_over
+from bucketlog.queries.filters import Filter
+from bucketlog.queries.passes import pass_over
 from bucketlog.tuning import Tuning
 from bucketlog.ui.job_rows import LABELS, Column, Rows, rows_of
 

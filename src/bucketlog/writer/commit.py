@@ -27,19 +27,19 @@ from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.write_state import in_doubt
 from bucketlog.replica.log import Log
 from bucketlog.tasks import Children, retrieve_failure
-from bucketlog.writer.backlog import Backlog
-from bucketlog.writer.calls import OpenCommit
+from bucketlog.writer.call.calls import OpenCommit
+from bucketlog.writer.call.fencing import Fence, require_fences
+from bucketlog.writer.call.large import LargeWrite, Overtaken, PatchedAhead, Untouched
+from bucketlog.writer.call.line import Line, Place
+from bucketlog.writer.call.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
+from bucketlog.writer.call.packing import Packed, Packer, Route
+from bucketlog.writer.call.pending import Write
+from bucketlog.writer.call.unsettled import UnsettledWrites
+from bucketlog.writer.call.verdicts import lineage_ended, with_effects
 from bucketlog.writer.driver import Writer
-from bucketlog.writer.fencing import Fence, require_fences
-from bucketlog.writer.large import LargeWrite, Overtaken, PatchedAhead, Untouched
-from bucketlog.writer.line import Line, Place
-from bucketlog.writer.naming import enlist, internal_writes, name_in, name_in_current_error, naming_writes
-from bucketlog.writer.packing import Packed, Packer, Route
-from bucketlog.writer.pending import Write
+from bucketlog.writer.policy.backlog import Backlog
+from bucketlog.writer.policy.timing import most_posted
 from bucketlog.writer.settling import Settler
-from bucketlog.writer.timing import most_posted
-from bucketlog.writer.unsettled import UnsettledWrites
-from bucketlog.writer.verdicts import lineage_ended, with_effects
 
 _HINDERED_TIMEOUTS = 10  # then a job's write gives up, since its runner alone may be in trouble
 _LONGEST_WITHDRAWAL_S = 3.0

@@ -22,21 +22,20 @@ from bucketlog.replica.confirmation import Unconfirmed
 from bucketlog.replica.log import Log
 from bucketlog.replica.state import Known
 from bucketlog.tasks import Children, Flag, retrieve_failure
-from bucketlog.writer.answers import Answerer, AnswerFetcher
-from bucketlog.writer.inbox import Inbox
-from bucketlog.writer.lag import is_fresh_for_post
-from bucketlog.writer.lookout import Lookout
-from bucketlog.writer.machine import Machine, State
-from bucketlog.writer.mailbox import OutgoingPost, seal_with
-from bucketlog.writer.mirrored_listener import MirroredListener
-from bucketlog.writer.narrow_writes import suit_a_narrow_checkout
-from bucketlog.writer.order import CANCELLATION_TURNS
-from bucketlog.writer.outbox import Outbox
-from bucketlog.writer.pending import PendingWrites, SyncNotes, Write
-from bucketlog.writer.races import Races
-from bucketlog.writer.rounds import Rounds
-from bucketlog.writer.starvation import Starvation
-from bucketlog.writer.timing import (
+from bucketlog.writer.call.interruptions import CANCELLATION_TURNS
+from bucketlog.writer.call.narrow_writes import suit_a_narrow_checkout
+from bucketlog.writer.call.pending import PendingWrites, SyncNotes, Write
+from bucketlog.writer.inbox.answers import Answerer, AnswerFetcher
+from bucketlog.writer.inbox.mailbox import OutgoingPost, seal_with
+from bucketlog.writer.inbox.mirrored_listener import MirroredListener
+from bucketlog.writer.inbox.outbox import Outbox
+from bucketlog.writer.inbox.place import Inbox
+from bucketlog.writer.inbox.turns import Turns
+from bucketlog.writer.policy.lag import is_fresh_for_post
+from bucketlog.writer.policy.lookout import Lookout
+from bucketlog.writer.policy.machine import Machine, State
+from bucketlog.writer.policy.starvation import Starvation
+from bucketlog.writer.policy.timing import (
     GATHERING_S,
     LINGER_S,
     MIRRORS_PACING,
@@ -50,9 +49,8 @@ from bucketlog.writer.timing import (
     shards_for,
     shares_posts,
 )
-from bucketlog.writer.turns import Turns
-from bucketlog.writer.upload_delay import UploadDelay
-from bucketlog.writer.vocabulary import (
+from bucketlog.writer.policy.upload_delay import UploadDelay
+from bucketlog.writer.policy.vocabulary import (
     Action,
     Ask,
     Facts,
@@ -66,6 +64,8 @@ from bucketlog.writer.vocabulary import (
     Swap,
     Wait,
 )
+from bucketlog.writer.round.races import Races
+from bucketlog.writer.round.rounds import Rounds
 
 _REMEMBERED_ROUNDS = 512  # a post is judged only if its writer has seen one of them
 _REMEMBERED_POSTS = 16

@@ -13,10 +13,10 @@ from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.protocol.proposals import window_of
 from bucketlog.replica.log import Log
 from bucketlog.tasks import retrieve_failure, start_lazily, stop
+from bucketlog.writer.call.naming import internal_writes
+from bucketlog.writer.call.pending import Write
+from bucketlog.writer.call.unsettled import UnsettledWrites
 from bucketlog.writer.driver import Writer
-from bucketlog.writer.naming import internal_writes
-from bucketlog.writer.pending import Write
-from bucketlog.writer.unsettled import UnsettledWrites
 
 _RETRY_S = 0.7
 _SERVED_WAIT_S, _SERVED_CHECK_S = 2.0, 0.005

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 from unittest import mock
 
 from bucketlog.history.messages import message_and_job
-from bucketlog.writer.pending import Write
+from bucketlog.writer.call.pending import Write
 from bucketlog_lab.checker.events import Offered
 from bucketlog_lab.checker.recorder import Sink
 

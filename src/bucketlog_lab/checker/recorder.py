@@ -18,7 +18,7 @@ from types import MappingProxyType
 from typing import Any
 
 from bucketlog.errors import NotFetched
-from bucketlog.leases.blocks import losses
+from bucketlog.leases.fencing.blocks import losses
 from bucketlog_lab.checker.events import (
     Event,
     Failed,

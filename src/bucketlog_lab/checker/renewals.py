@@ -6,7 +6,7 @@ from unittest import mock
 
 from bucketlog.environment import Environment
 from bucketlog.leases.grants import JOB_LEASES
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog.protocol.frames import Decision
 from bucketlog_lab.checker.events import Renewed
 from bucketlog_lab.checker.recorder import Sink

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from unittest import mock
 
-from bucketlog.writer import section_keeper
+from bucketlog.writer.round import section_keeper
 from bucketlog_lab.simulation import records
 from bucketlog_lab.simulation.client import Activity, Client
 from bucketlog_lab.simulation.loop import running_loop

@@ -30,10 +30,10 @@ from bucketlog.replica.narrow_follower import SectionFollower
 from bucketlog.replica.recent_keys import RecentKeys
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.shared_objects import SharedObjects
-from bucketlog.writer.machine import Machine
-from bucketlog.writer.old_records import OldRecords
-from bucketlog.writer.pending import PendingWrites
-from bucketlog.writer.read_ahead import ReadAhead
+from bucketlog.writer.call.pending import PendingWrites
+from bucketlog.writer.policy.machine import Machine
+from bucketlog.writer.round.old_records import OldRecords
+from bucketlog.writer.round.read_ahead import ReadAhead
 
 _CALLS = {
     "job: next claim sought": (Runner, "_prepare_next"),

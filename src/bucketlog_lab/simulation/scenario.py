@@ -18,7 +18,7 @@ from unittest import mock
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import HistoryGone
 from bucketlog.protocol.proposals import parse_id, window_of
-from bucketlog.writer import timing
+from bucketlog.writer.policy import timing
 from bucketlog_lab.checker import Violation, check
 from bucketlog_lab.checker.events import Calm, JobEnded, Kept, encode
 from bucketlog_lab.checker.offers import recording_offers

@@ -34,15 +34,15 @@ from bucketlog.jobs.runner.custody import Custody
 from bucketlog.jobs.runner.execution import Executor
 from bucketlog.jobs.runner.hold_board import HoldBoard
 from bucketlog.jobs.runner.scheduler import Scheduler
-from bucketlog.leases import fences
 from bucketlog.leases.deadline import HeartbeatDeadline, LeaseDeadline
+from bucketlog.leases.fencing import fences
 from bucketlog.leases.grants import BROKEN
 from bucketlog.leases.heartbeat import Heartbeat, Revoked
-from bucketlog.leases.holdings import Holdings
-from bucketlog.leases.observations import Observations
-from bucketlog.leases.renewals import Renewals
-from bucketlog.leases.reprieve import Reprieve
-from bucketlog.leases.side_loop import SideLoop
+from bucketlog.leases.holding.keeper import Holdings
+from bucketlog.leases.holding.side_keeper import Renewals
+from bucketlog.leases.holding.side_loop import SideLoop
+from bucketlog.leases.watching.observations import Observations
+from bucketlog.leases.watching.reprieve import Reprieve
 from bucketlog.local import on_demand_stage, thin_view
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
@@ -67,30 +67,30 @@ from bucketlog.protocol.proposals import window_of
 from bucketlog.protocol.sealed_names import Seal, _nonce
 from bucketlog.protocol.sections import Gap, Short, ThinRound, Verified
 from bucketlog.protocol.write_state import Stage, WriteState
+from bucketlog.recovery import recovery, survey
+from bucketlog.recovery.head_status import examine
+from bucketlog.recovery.late_writes import LateWrites
+from bucketlog.recovery.salvage import Salvage
 from bucketlog.replica import narrow_reader
 from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.confirmation import Confirmer
 from bucketlog.replica.log import Log
 from bucketlog.replica.reader import HeadRequests
-from bucketlog.resets import recovery, survey
-from bucketlog.resets.head_status import examine
-from bucketlog.resets.late_writes import LateWrites
 from bucketlog.resets.reset import Replacement
-from bucketlog.resets.salvage import Salvage
 from bucketlog.snapshots import layers
 from bucketlog.snapshots.uploads import Uploaded
 from bucketlog.stored_log import live_files
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.stored_log.snapshots import read_manifest
-from bucketlog.writer import naming
+from bucketlog.writer.call import naming
+from bucketlog.writer.call.pending import PendingWrites, Write
+from bucketlog.writer.call.unsettled import UnsettledWrites
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.listener import Listener
-from bucketlog.writer.mailbox import OutgoingPost
-from bucketlog.writer.pending import PendingWrites, Write
-from bucketlog.writer.read_ahead import ReadAhead
-from bucketlog.writer.round_builder import RoundBuilder
-from bucketlog.writer.rounds import Rounds
-from bucketlog.writer.unsettled import UnsettledWrites
+from bucketlog.writer.inbox.listener import Listener
+from bucketlog.writer.inbox.mailbox import OutgoingPost
+from bucketlog.writer.round.builder import RoundBuilder
+from bucketlog.writer.round.read_ahead import ReadAhead
+from bucketlog.writer.round.rounds import Rounds
 from bucketlog_lab.simulation import BucketClient
 from bucketlog_lab.simulation.plan import BOTH_DATES, LAPTOPS, RELOCATE, STRICT_THEMES
 from bucketlog_lab.simulation.scenario import simulate

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from bucketlog import Error
 from bucketlog.protocol import judge
 from bucketlog.protocol.budget import Budget, Cost
-from bucketlog.writer import machine
-from bucketlog.writer.mailbox import OutgoingPost
-from bucketlog.writer.round_builder import RoundBuilder
+from bucketlog.writer.inbox.mailbox import OutgoingPost
+from bucketlog.writer.policy import machine
+from bucketlog.writer.round.builder import RoundBuilder
 from bucketlog_lab.simulation.liveness import longest_wait
 from bucketlog_lab.simulation.loop import Stuck
 from bucketlog_lab.simulation.nuisances import (

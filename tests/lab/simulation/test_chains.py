@@ -5,7 +5,7 @@ from collections import Counter
 
 from lab.planted.search import searches_seeds
 
-from bucketlog.resets.left_out import LeftOut
+from bucketlog.recovery.left_out import LeftOut
 from bucketlog_lab.simulation.chains import simulate_chain
 from bucketlog_lab.simulation.command import simulate_all
 

@@ -7,8 +7,8 @@ import pytest
 from listening import start_listening, waiting_at
 
 from bucketlog.errors import Corrupt, Diverged
-from bucketlog.leases.expiry import survey
-from bucketlog.leases.observations import Observations
+from bucketlog.leases.watching.expiry import survey
+from bucketlog.leases.watching.observations import Observations
 from bucketlog.local import table_set as shelf
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap
@@ -16,7 +16,7 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo
 from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
 from bucketlog.tuning import Tuning
-from bucketlog.writer.sealing import Sealer
+from bucketlog.writer.round.sealing import Sealer
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 

@@ -3,7 +3,7 @@
 import pytest
 
 from bucketlog.protocol import names
-from bucketlog.resets.head_swap import HeadSwap
+from bucketlog.recovery.head_swap import HeadSwap
 from bucketlog_lab.simulation.scenario import simulate
 
 

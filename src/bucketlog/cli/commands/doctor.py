@@ -6,10 +6,10 @@ from pathlib import Path
 
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.diagnosis import Diagnosis, Severity, not_checked
-from bucketlog.bucket.doctor import diagnose
+from bucketlog.bucket.doctor.checks import diagnose
+from bucketlog.bucket.doctor.diagnosis import Diagnosis, Severity, not_checked
+from bucketlog.bucket.doctor.mirror_checks import diagnose_mirror
 from bucketlog.bucket.interface import CREATE
-from bucketlog.bucket.mirror_doctor import diagnose_mirror
 from bucketlog.bucket.probe import may_swap_twice
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.checkout import NOT_RESTORED, Checkout
@@ -26,7 +26,7 @@ from bucketlog.maintenance.channels import suggested_channel
 from bucketlog.operating_system import SHARED_FILE_SYSTEMS, file_system_of
 from bucketlog.places.residence import describe_copy, require_format
 from bucketlog.places.whereabouts import original_of
-from bucketlog.resets.head_status import examine
+from bucketlog.recovery.head_status import examine
 from bucketlog.stored_log.put_back import PutBack, require_not_put_back
 from bucketlog.stored_log.spares import is_emptied
 

@@ -12,9 +12,9 @@ from bucketlog.api.leases import AsyncLease, wait_s
 from bucketlog.checkout import Checkout
 from bucketlog.errors import InvalidInput
 from bucketlog.leases.acquire import acquire
-from bucketlog.leases.fences import own_fences
+from bucketlog.leases.fencing.fences import own_fences
 from bucketlog.leases.grants import DEFAULT_TTL_S, lease_lost, user_lease
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog.protocol.documents import require_commit_number
 
 _SILENCE_SHARE: Final = 2 / 3  # of the TTL: the longest pause that any other holder is sure to get through

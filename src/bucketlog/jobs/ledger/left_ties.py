@@ -10,7 +10,7 @@ from bucketlog.checkout.long_reads import read_off_the_loop
 from bucketlog.errors import Conflict, Error
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.holds import HoldsEdit, ties_of
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import prefix_end

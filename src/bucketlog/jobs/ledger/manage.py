@@ -23,7 +23,7 @@ from bucketlog.jobs.ledger.queues import Survey
 from bucketlog.jobs.ledger.states import Move
 from bucketlog.jobs.model import Job
 from bucketlog.leases import grants
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import SYSTEM, Changes, State, Writes, prefix_end

@@ -15,7 +15,7 @@ from bucketlog.errors import Error
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.leases.acquire import obtain
 from bucketlog.leases.grants import STRAGGLER_LEASES, read_grant
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
 from bucketlog.local.view import LocalView
 from bucketlog.tasks import stop
 

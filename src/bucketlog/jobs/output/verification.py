@@ -7,7 +7,7 @@ from bucketlog.jobs.ledger.listing import entries
 from bucketlog.jobs.model import Attempt
 from bucketlog.jobs.output.output import chunk_key, prefix_of, read_shared
 from bucketlog.local.view import LocalView
-from bucketlog.resets.outputs import list_outputs
+from bucketlog.recovery.outputs import list_outputs
 from bucketlog.snapshots.verification import Inspection
 from bucketlog.tasks import run_each
 

@@ -51,9 +51,9 @@ from bucketlog.jobs.runner.matching import Offer
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.leases.grants import closing
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.leases.notes import leases_folder
-from bucketlog.leases.tenure import Tenure
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.tasks import race, start_lazily, stop

@@ -19,8 +19,8 @@ from msgspec import Struct
 
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.output.result_file import ResultFile
+from bucketlog.leases.fencing.parents import ParentLease
 from bucketlog.leases.grants import Grant
-from bucketlog.leases.parents import ParentLease
 from bucketlog.supervisor.renewer.handle import Renewer
 from bucketlog.supervisor.renewer.shared_file import Alarm, Command, StandIn
 from bucketlog.tasks import call_on

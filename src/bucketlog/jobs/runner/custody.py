@@ -36,16 +36,16 @@ from bucketlog.jobs.runner.completion import is_refusal, outlast_freeze
 from bucketlog.jobs.runner.giving_up import give_up_openly
 from bucketlog.jobs.runner.late_claims import LateClaims
 from bucketlog.leases.acquire import obtain
-from bucketlog.leases.blocks import blocks_as_parents
 from bucketlog.leases.deadline import Timing
-from bucketlog.leases.fences import borrowers, enclosing_fences, parent_leases
+from bucketlog.leases.fencing.ancestor_holders import HoldersFence
+from bucketlog.leases.fencing.blocks import blocks_as_parents
+from bucketlog.leases.fencing.fences import borrowers, enclosing_fences, parent_leases
+from bucketlog.leases.fencing.parents import ParentLease
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
-from bucketlog.leases.holder import HeldLease, Inquiry
-from bucketlog.leases.holders_above import HoldersFence
-from bucketlog.leases.holdings import holdings_of
-from bucketlog.leases.parents import ParentLease
-from bucketlog.leases.sweeper import FINISH_WAIT_TTLS
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.holding.held_lease import HeldLease, Inquiry
+from bucketlog.leases.holding.keeper import holdings_of
+from bucketlog.leases.holding.tenure import Tenure
+from bucketlog.leases.watching.sweeper import FINISH_WAIT_TTLS
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Expectation, Request
 from bucketlog.protocol.records import version_of

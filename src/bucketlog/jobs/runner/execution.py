@@ -24,10 +24,10 @@ from bucketlog.jobs.runner.block_watch import BlockWatch, calling_job
 from bucketlog.jobs.runner.freezing import only_under_lease
 from bucketlog.jobs.runner.readiness import from_workspace
 from bucketlog.jobs.threads import in_thread
-from bucketlog.leases.blocks import Block
-from bucketlog.leases.fences import inside, new_block
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.fencing.blocks import Block
+from bucketlog.leases.fencing.fences import inside, new_block
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.tenure import Tenure
 from bucketlog.local.folder import WORKSPACE_VARIABLE
 from bucketlog.operating_system import require_python
 from bucketlog.protocol.documents import encode_value

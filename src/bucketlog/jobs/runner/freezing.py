@@ -5,8 +5,8 @@ import types
 from collections.abc import Awaitable, Callable, Generator
 from typing import TYPE_CHECKING, Any, Final
 
-from bucketlog.leases.fences import entered_fences
-from bucketlog.leases.tenure import Tenure
+from bucketlog.leases.fencing.fences import entered_fences
+from bucketlog.leases.holding.tenure import Tenure
 
 if TYPE_CHECKING:
     pass

@@ -6,7 +6,7 @@ from bucketlog.bucket.client import REQUEST_TIMEOUT_S
 from bucketlog.bucket.interface import Hint, Stored
 from bucketlog.checkout import Checkout
 from bucketlog.leases.heartbeat import Exclusion, Exclusions, Heartbeat, Renewed
-from bucketlog.leases.holder import HeldLease
+from bucketlog.leases.holding.held_lease import HeldLease
 
 _MOST_RACES: Final = 4
 

@@ -10,7 +10,7 @@ from typing import Final
 
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.runner.giving_up import give_up_openly
-from bucketlog.leases.holder import HeldLease, LeaseState
+from bucketlog.leases.holding.held_lease import HeldLease, LeaseState
 from bucketlog.tasks import run_all
 
 _LONGEST_S: Final = 60.0  # for each grant, or a runner that cannot commit would keep the job

@@ -27,7 +27,7 @@ from bucketlog.jobs.runner.completion import (
     verdict_on,
 )
 from bucketlog.jobs.runner.execution import Ending, take_result
-from bucketlog.leases.fences import inherited_fences
+from bucketlog.leases.fencing.fences import inherited_fences
 from bucketlog.leases.grants import Grant, closing, job_lease, read_grant
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.proposals import Request

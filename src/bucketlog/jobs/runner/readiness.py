@@ -26,7 +26,7 @@ from bucketlog.jobs.definitions import JobDefinition
 from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.jobs.runner import installation
 from bucketlog.jobs.runner.reporter import Reporter
-from bucketlog.leases.fences import enclosing_fences, inherited_fences
+from bucketlog.leases.fencing.fences import enclosing_fences, inherited_fences
 from bucketlog.leases.notes import leases_folder
 from bucketlog.operating_system import require_python
 

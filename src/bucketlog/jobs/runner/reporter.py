@@ -9,7 +9,7 @@ from functools import partial
 from bucketlog.bucket.client import logger
 from bucketlog.checkout import Checkout
 from bucketlog.jobs.model import WorkEvent, WorkReport
-from bucketlog.leases.fences import borrowing_no_fence
+from bucketlog.leases.fencing.fences import borrowing_no_fence
 
 Listener = Callable[[WorkEvent], object]
 

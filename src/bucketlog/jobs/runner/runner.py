@@ -55,9 +55,9 @@ from bucketlog.jobs.runner.matching import ClaimTiming, Offer, is_lookout, may_s
 from bucketlog.jobs.runner.readiness import Readiness
 from bucketlog.jobs.runner.reporter import Reporter
 from bucketlog.jobs.runner.standing import Standing
+from bucketlog.leases.fencing.parents import require_text_path
 from bucketlog.leases.grants import DEFAULT_TTL_S, JOB_LEASES, Grant, Recovering, require_ttl
-from bucketlog.leases.parents import require_text_path
-from bucketlog.leases.sweeper import Sweeper
+from bucketlog.leases.watching.sweeper import Sweeper
 from bucketlog.local.holding import Miss
 from bucketlog.local.view import LocalView
 from bucketlog.maintenance.overdue import keep_up_in_full

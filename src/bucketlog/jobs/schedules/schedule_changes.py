@@ -15,7 +15,7 @@ from bucketlog.jobs.schedules import schedules
 from bucketlog.jobs.schedules.marks import SubmittedThrough
 from bucketlog.jobs.schedules.removals import Agreed, require_agreed
 from bucketlog.jobs.schedules.schedules import ScheduleEntry, ScheduleProgress, ScheduleRecord, ScheduleTerms
-from bucketlog.leases.fences import ambient_fences
+from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.local.view import LocalView
 from bucketlog.protocol.documents import decode_value
 from bucketlog.protocol.proposals import Request

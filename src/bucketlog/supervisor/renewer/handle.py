@@ -19,11 +19,11 @@ from typing import Final
 
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment, uptime_s
-from bucketlog.leases.held_heartbeat import HeldHeartbeat
-from bucketlog.leases.holder import HeldLease
-from bucketlog.leases.holdings import Holdings
+from bucketlog.leases.fencing.programs import unlabelled
+from bucketlog.leases.holding.held_heartbeat import HeldHeartbeat
+from bucketlog.leases.holding.held_lease import HeldLease
+from bucketlog.leases.holding.keeper import Holdings
 from bucketlog.leases.notes import LapsedHeartbeat
-from bucketlog.leases.programs import unlabelled
 from bucketlog.operating_system import find_python
 from bucketlog.supervisor.renewer.shared_file import Order, Place, Posted, Pulse, Report, SharedFile, command_for
 from bucketlog.supervisor.watchdog.family import read_process

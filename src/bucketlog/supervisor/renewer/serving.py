@@ -12,9 +12,9 @@ from bucketlog.bucket.interface import CREATE, Fetched
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import OutlastingDeadline
 from bucketlog.leases.heartbeat import Exclusion, Exclusions
-from bucketlog.leases.renewal import Renewal
-from bucketlog.leases.renewals import TICK_S, Renewals
-from bucketlog.leases.side_loop import SideLoop
+from bucketlog.leases.holding.renewal import Renewal
+from bucketlog.leases.holding.side_keeper import TICK_S, Renewals
+from bucketlog.leases.holding.side_loop import SideLoop
 from bucketlog.protocol import names
 from bucketlog.supervisor.renewer.alarms import Countdown, Stall, StandIns
 from bucketlog.supervisor.renewer.runner_process import RunnerProcess

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_hexdigest
 
 from bucketlog.history.events import Commit
 from bucketlog.protocol.json_text import encode_decoded
-from bucketlog.questions.conditions import parse_condition
+from bucketlog.queries.conditions import parse_condition
 from bucketlog.ui.look import Context, Look
 
 _PAGE, _NAMES, _VERSIONS = 50, 1000, 20

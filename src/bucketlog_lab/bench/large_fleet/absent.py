@@ -12,7 +12,7 @@ from bucketlog import OutcomeUnknown, Unavailable, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.runner import runner
-from bucketlog.leases import election
+from bucketlog.leases.watching import election
 from bucketlog.maintenance.census import MARKERS
 from bucketlog.protocol.polling import Polling, share_of_polls
 from bucketlog.protocol.proposals import Request

@@ -7,14 +7,14 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from bucketlog.bucket.http import Pool, Reply
+from bucketlog.bucket.http.connections import Pool, Reply
 from bucketlog.environment import Environment
 from bucketlog.protocol import encoding, frames
 from bucketlog.protocol.proposals import unpack_post
 from bucketlog.replica.replica import Replica
 from bucketlog.writer.commit import Committer
-from bucketlog.writer.round_builder import RoundBuilder
-from bucketlog.writer.waiting_room import WaitingRoom
+from bucketlog.writer.policy.waiting_room import WaitingRoom
+from bucketlog.writer.round.builder import RoundBuilder
 from bucketlog_lab.bench.events import CLOSELY_WATCHED_EVERY, Build, Kind, Request, Timeline, Usage, Verdict
 
 USAGE_EVERY_S = 0.5  # when nothing else calls for it

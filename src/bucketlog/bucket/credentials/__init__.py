@@ -1,0 +1,1 @@
+"""The keys that requests are signed with."""

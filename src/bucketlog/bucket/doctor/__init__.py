@@ -1,0 +1,1 @@
+"""What `bucketlog doctor` checks of a bucket."""

@@ -1,0 +1,1 @@
+"""Connections to one endpoint. A command imports `head_start` first, so nothing is imported here."""

@@ -1,0 +1,1 @@
+"""The others' side of a lease: finding that its holder is gone, and closing its grant."""

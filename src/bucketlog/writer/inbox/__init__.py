@@ -1,0 +1,1 @@
+"""How posts reach the combiner, and answers their writers."""

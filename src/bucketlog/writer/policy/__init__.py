@@ -1,0 +1,1 @@
+"""What writers and their combiner decide, and when. There is no I/O here."""

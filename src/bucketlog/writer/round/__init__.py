@@ -1,0 +1,1 @@
+"""Building the next version of `head`, and swapping it in."""
