@@ -70,9 +70,10 @@ class Actor:
         self.likely_new_ranks: Callable[[], Iterable[int]] = lambda: HOTTEST_RANKS  # of keys that were just written
         self.home_area: int | None = None  # in a fleet of teams, where it looks for news,
         self.draw_area: Callable[[], int | None] = lambda: None  # and where it commits or reads next
+        self.on_advance: Callable[[], None] = lambda: None
+        self.is_open = False
         self._role = role
         self._exit = contextlib.AsyncExitStack()
-        self._is_open = False
         self._follower: asyncio.Task[None] | None = None
         self._advanced = asyncio.Event()
         self._shown: list[tuple[int, float]] = []
@@ -105,7 +106,7 @@ class Actor:
         """A checkout that follows is awake: it notes when each commit shows, and samples reads."""
         environment = Environment(Tuning(**sizes)) if (sizes := self.options.get("tuning")) else None
         self.db = await self._exit.enter_async_context(aio.open(self.checkout, environment=environment))
-        self._is_open = True
+        self.is_open = True
         await self.db.sync()
         if follow:
             self.trace.follows = True
@@ -117,7 +118,7 @@ class Actor:
             with contextlib.suppress(asyncio.CancelledError):
                 await self._follower
             self._follower = None
-        self._is_open = False
+        self.is_open = False
         await self._exit.aclose()
 
     async def reopen(self, *, follow: bool = False) -> None:
@@ -195,7 +196,7 @@ class Actor:
         except bucketlog.OutcomeUnknown:
             write.outcome = Outcome.UNKNOWN
         write.returned = self.now()
-        write.shown_after = self.db.position.commit if self._is_open else write.commit
+        write.shown_after = self.db.position.commit if self.is_open else write.commit
         self._floor = max(self._floor, write.commit)
         if self.may_be_killed:
             self._note(Trace(self.index, [write]))
@@ -204,6 +205,8 @@ class Actor:
         """Kill or pause this process. The harness resumes a paused one."""
         self.trace.struck, self.trace.follows = fault, False
         self.trace.notes["struck_s"] = self.now() - self.start
+        if fault == "kill":
+            self._note_showings()
         self._note(self.trace)
         os.kill(os.getpid(), SIGNALS[fault])
 
@@ -222,7 +225,7 @@ class Actor:
         await link.ask()
         self.trace.queued_s = queued_s() - queued_before_s
         self._note_showings()
-        if not self._is_open:
+        if not self.is_open:
             await self.open(follow=False)
         self.trace.ending = ending_of(await self.db.sync())
         while await link.ask(self.trace.ending):
@@ -257,7 +260,7 @@ class Actor:
         except TimeoutError:
             if not limit.expired():
                 raise
-            if self._is_open:
+            if self.is_open:
                 await self.reopen()
 
     async def _follow(self) -> None:
@@ -298,6 +301,7 @@ class Actor:
             self._shown.append((commit, now))
             self._floor = max(self._floor, commit)
             self._advanced.set()
+            self.on_advance()
             if self._probes:
                 self._probes.note_advance()
         return now

@@ -54,7 +54,9 @@ class Seed(Struct):
         return seeded_record(number, self.large_records)
 
     def records_under(self, prefix: str) -> Iterator[tuple[str, dict[str, Any]]]:
-        return (self.record(number) for number in range(self.records) if seeded_record(number)[0].startswith(prefix))
+        areas = {place for place, area in enumerate(AREAS) if f"{area}/".startswith(prefix[: len(area) + 1])}
+        numbers = (number for number in range(self.records) if xxh3_64_intdigest(number.to_bytes(8)) % 16 in areas)
+        return (record for record in map(self.record, numbers) if record[0].startswith(prefix))
 
 
 def seeded_record(number: int, large: bool = False) -> tuple[str, dict[str, Any]]:

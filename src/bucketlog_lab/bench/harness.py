@@ -6,6 +6,7 @@ import importlib.util
 import shutil
 import sysconfig
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -26,6 +27,7 @@ from bucketlog_lab.store import SiteLink
 from bucketlog_lab.store.settings import PROFILES
 
 RECORDS_A_TASK = 100_000
+DELETES_AT_ONCE = 32
 MARK_EVERY_S, MARKING_S = 0.1, 5.0
 
 
@@ -137,8 +139,9 @@ class BenchHarness(Harness):
         """Their machines would be counted for ten minutes more. Call it while no checkout is open."""
         for news in self.folder.glob("machines/*/bucketlog-log"):
             shutil.rmtree(news)
-        for marker in self.store.list(f"{self.url}/census/") if self.hosts.leads else ():
-            self.store.delete(marker)
+        if self.hosts.leads:
+            with ThreadPoolExecutor(DELETES_AT_ONCE) as pool:
+                list(pool.map(self.store.delete, self.store.list(f"{self.url}/census/")))
 
     def _pace_ms(self) -> int:
         from bucketlog.protocol.head import HeadBytes  # members import this module too, perhaps beside an older product

@@ -46,6 +46,11 @@ def test_the_large_fleet_has_every_figure_beside_its_floor():
     assert sum(parts) == pytest.approx(run["monthly_dollars"], abs=3)
 
 
+def test_the_large_fleet_loses_whole_machines_and_still_checks_their_answers():
+    run = figures(*LARGE_FLEET, "--lose-machines", "--life-s", "1000", "2000", "--share=0.0015", *SMALL)
+    assert run["passed"] and run["lost"] >= 3
+
+
 def test_the_large_fleet_fails_a_record_for_an_absent_key(tmp_path):
     problems = problems_with(READS_ANOTHER_KEY, tmp_path, *LARGE_FLEET, *SMALL)
     assert any(".absent = " in problem for problem in problems)

@@ -10,7 +10,7 @@ from bucketlog_lab.bench.actor import Actor, TimedStep, until_available
 from bucketlog_lab.bench.dataset import FIRST_TS, TS_BITS
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
-from bucketlog_lab.bench.large_fleet import absent, practice, teams
+from bucketlog_lab.bench.large_fleet import absent, blind_spells, loss, practice, teams
 from bucketlog_lab.bench.large_fleet.plan import (
     FULL_SIZE,
     SLOTS_A_STAND_IN,
@@ -70,18 +70,24 @@ async def prepare(actor: Actor) -> None:
     elif actor.index in plan.dashboards:
         steps.append((0.0, partial(_keep_asking, actor, plan)))
         practice.define_index(actor.checkout)
+        await practice.count_failures(actor.db, practice.SEEDED_PREFIX, FIRST_TS + 2**TS_BITS)  # builds the index
     elif actor.index in plan.job_stand_ins:
         runner = Runner(actor, job_name(actor.run, is_for_sample=False), SLOTS_A_STAND_IN)
     elif site == CLOUD:
         runner = Runner(actor, job_name(actor.run, is_for_sample=True))
-    actor.plan = steps, runner, idle, plan
+    actor.plan = steps, runner, idle, plan, site not in LINKS and plan.is_lost(actor.index)
 
 
 async def act(actor: Actor) -> None:
-    steps, runner, idle, plan = actor.plan
+    steps, runner, idle, plan, is_lost = actor.plan
+    site = plan.lasting.site_of(actor.index)
+    if site in STAND_IN_SITES:
+        blind_spells.watch(actor, plan.leaves)
+    if plan.loss_at is not None and site not in LINKS:
+        loss.await_the_loss(actor, plan.loss_at, is_lost)
     stepping = asyncio.create_task(actor.take_steps(steps))
     await actor.sleep_until(plan.leaves)
-    if plan.lasting.site_of(actor.index) in LINKS:
+    if site in LINKS:
         # On an overfull link it may be hours behind. The links are gone now, but not for a download under way.
         await asyncio.sleep(LINKS_GONE_S)
         stepping.cancel()
@@ -94,7 +100,7 @@ async def act(actor: Actor) -> None:
         await runner.finish()
     if idle:
         await idle.all_go()
-    if actor.index == plan.publisher:
+    if actor.index == plan.dashboards[0]:  # which is never lost
         await until_available(lambda: practice.set_expiry(actor.db, actor.checkout, {}))
         await actor.save(actor.three_records())  # the audit reads the log only as far as the newest record
 

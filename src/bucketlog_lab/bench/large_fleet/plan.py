@@ -27,6 +27,7 @@ PEAK_RECORDS_PER_S = 10_000
 DAY_S = 86_400
 SLOTS_A_STAND_IN, SPARE_SLOTS = 1000, 1.5
 LONGEST_ENDING_S = 10.0
+LOST_SHARE = 1 / 3
 
 
 class Commit(NamedTuple):
@@ -66,6 +67,7 @@ class Plan:
         self.leaves = self.ends + min(LONGEST_ENDING_S, options["seconds"])  # so that it delays no timed commit
         self.together_at = self.begins + options["seconds"] / 3
         self.peak_at: float = self.begins + options["seconds"] * 2 / 3
+        self.loss_at: float | None = self.peak_at + options["peak_s"] / 2 if options.get("lose_machines") else None
         self.jobs_per_s = options["jobs_a_day"] / DAY_S
         writers = Layout.reference(options["stand_ins"]).sizes
         runners = math.ceil(SPARE_SLOTS * self.jobs_per_s * everyday_jobs.MEAN_S / SLOTS_A_STAND_IN)
@@ -161,6 +163,21 @@ class Plan:
         arrivals = [None] * machines + [gap_s * (n + rng.random()) for n in range(int(self.ends / gap_s))]
         together = [visit(self.together_at, True) for _ in range(self._machines(STARTING_TOGETHER))]
         return [*map(visit, arrivals), *together]
+
+    @cached_property
+    def lost_machines(self) -> set[str]:
+        """Of each kind that runs jobs. The combiner's comes on top, unless it is one of them."""
+        rng, layout, at = self._random("loss"), self.layout, self.loss_at or 0.0
+        visiting = zip(self.visits, layout.members(THROWAWAY)[:: CHECKOUTS_A_MACHINE[THROWAWAY]], strict=True)
+        kinds = [
+            layout.members(CLOUD)[:: CHECKOUTS_A_MACHINE[CLOUD]],
+            [member for visit, member in visiting if (visit.arrives or 0) < at < visit.leaves],
+            self.job_stand_ins,
+        ]
+        return {layout.machine_of(n) for kind in kinds for n in rng.sample(kind, round(LOST_SHARE * len(kind)))}
+
+    def is_lost(self, member: int) -> bool:
+        return self.loss_at is not None and self.layout.machine_of(member) in self.lost_machines
 
     def _scaled(self, checkouts: float) -> int:
         return max(1, round(self.share * checkouts))

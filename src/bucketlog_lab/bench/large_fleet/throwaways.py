@@ -5,19 +5,19 @@ from typing import Any
 
 import msgspec
 
-from bucketlog_lab.bench.actor import Actor, Role, until_available
+from bucketlog_lab.bench.actor import Actor, Role, trace_of_the_dead, until_available
 from bucketlog_lab.bench.dataset import seeded_record, zipf_rank
 from bucketlog_lab.bench.everyday_jobs import Runner
 from bucketlog_lab.bench.footprint import resident_mb
 from bucketlog_lab.bench.harness import BenchHarness
-from bucketlog_lab.bench.large_fleet import practice
+from bucketlog_lab.bench.large_fleet import blind_spells, loss, practice
 from bucketlog_lab.bench.large_fleet.members import take_part
 from bucketlog_lab.bench.large_fleet.plan import Plan, Visit, job_name
 from bucketlog_lab.bench.layout import THROWAWAY
 from bucketlog_lab.bench.records import Trace
 from bucketlog_lab.bench.trial import role_of
 from bucketlog_lab.fleet import Link, Member
-from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S
+from bucketlog_lab.fleet.harness import CORES, SET_UP_TIMEOUT_S
 
 ABSENT_READS = 2
 
@@ -28,7 +28,7 @@ class Stay(msgspec.Struct):
     cold_start_s: float | None  # None if it was there at the start
     is_together: bool
     opened: float
-    left: float
+    left: float  # or would have, had its machine not been lost
 
 
 class Throwaways:
@@ -36,42 +36,60 @@ class Throwaways:
 
     def __init__(self, harness: BenchHarness, plan: Plan, folder: Path) -> None:
         self._harness, self._plan, self._folder = harness, plan, folder
-        self._members: list[Member] = []
+        self._members: dict[int, Member] = {}
 
     def spawn(self) -> None:
         harness = self._harness
         harness.record.layout = layout = self._plan.layout
         machines = list(zip(self._plan.visits, layout.machines(THROWAWAY), strict=True))
+        starting: list[int] = []
         for visit, machine in machines[harness.hosts.index :: harness.hosts.count]:
-            disk, first = self._folder / layout.machine_of(machine[0]), len(self._members)
+            name = layout.machine_of(machine[0])
+            disk, is_lost = self._folder / name, name in self._plan.lost_machines
             for index in machine:
-                task = role_of(harness, index, disk / str(index)), harness.url, visit
+                role = role_of(harness, index, disk / str(index))
+                role.writes_path = str(self._last_words(index))
+                task = role, harness.url, visit, self._plan.loss_at, is_lost
                 environ = harness.environ(harness.client(index), disk / "cache")
-                self._members.append(harness.fleet.spawn(_visit, task, environ))
-            harness.fleet.hear(self._members[first:], SET_UP_TIMEOUT_S)
+                self._members[index] = harness.fleet.spawn(_visit, task, environ)
+            if len(starting := [*starting, *machine]) >= CORES:
+                harness.fleet.hear(map(self._members.__getitem__, starting), SET_UP_TIMEOUT_S)
+                starting = []
+        harness.fleet.hear(map(self._members.__getitem__, starting), SET_UP_TIMEOUT_S)
 
     def start(self) -> None:
-        self._harness.fleet.tell(self._members, self._harness.record.start)
+        self._harness.fleet.tell(self._members.values(), self._harness.record.start)
 
     def wait_for_traces(self) -> list[Trace]:
-        return msgspec.convert(list(self._harness.fleet.hear(self._members, SET_UP_TIMEOUT_S).values()), list[Trace])
+        heard = self._harness.fleet.hear(self._members.values(), SET_UP_TIMEOUT_S, may_die=True)
+        return [
+            msgspec.convert(heard[member], Trace) if member in heard else trace_of_the_dead(n, self._last_words(n))
+            for n, member in self._members.items()
+        ]
+
+    def _last_words(self, index: int) -> Path:
+        return self._folder / f"{index}.notes"
 
 
 async def _visit(link: Link, task: Any) -> Trace:
-    role, url, visit = msgspec.convert(task, tuple[Role, str, Visit])
+    role, url, visit, loss_at, is_lost = msgspec.convert(task, tuple[Role, str, Visit, float | None, bool])
     actor, cold_start_s = Actor(role), None
     actor.trace.notes["unopened_mb"] = resident_mb()
     take_part(actor, THROWAWAY, [])
     if visit.arrives is None:
         await _start(actor, url, role.seeded_records)
     actor.start = await link.ask()
+    if loss_at is not None and (visit.arrives or 0) < loss_at:
+        loss.await_the_loss(actor, loss_at, is_lost)
     if visit.arrives is not None:
         await actor.sleep_until(visit.arrives)
         await _start(actor, url, role.seeded_records)
         cold_start_s = actor.now() - actor.start - visit.arrives
-    opened, runner = actor.now() - actor.start, Runner(actor, job_name(actor.run, is_for_sample=True))
+    stay = actor.trace.notes["stay"] = Stay(cold_start_s, visit.is_together, actor.now() - actor.start, visit.leaves)
+    runner = Runner(actor, job_name(actor.run, is_for_sample=True))
+    blind_spells.watch(actor, visit.leaves)
     await actor.sleep_until(visit.leaves)
-    actor.trace.notes["stay"] = Stay(cold_start_s, visit.is_together, opened, actor.now() - actor.start)
+    stay.left = actor.now() - actor.start
     await runner.finish()
     await actor.leave()
     return actor.trace

@@ -47,6 +47,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     full.add_argument("--poll-budget", type=count, help="a second (the product's default)")
     full.add_argument("--arrivals", type=float, default=7.5, help="of throw-away runners, a second (%(default)s)")
     full.add_argument("--channel", action=argparse.BooleanOptionalAction, default=True, help="for the teams (it is on)")
+    full.add_argument("--lose-machines", action="store_true", help="kill a third of the cloud's, in the peak")
     full.add_argument("--keep-all", action="store_true", help="laptops keep every team's prefix, the worst case")
 
 
@@ -151,6 +152,8 @@ def report(results: Results) -> Report:
     report = FleetReport(results)
     report.add_scale()
     report.add_commits()
+    report.add_recovery()
+    report.add_blind_spells()
     report.add_cold_starts()
     report.add_full_size_bill()
     report.add_memory_and_cpu()
