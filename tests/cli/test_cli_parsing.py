@@ -22,11 +22,16 @@ def flags_in(section):
     return {flag for cell in re.findall(r"^\| (.+?) \|", section, re.M) for flag in re.findall(r"`(--?[\w-]+)", cell)}
 
 
+def flags_in_synopsis(command):
+    [synopsis] = re.findall(rf"^    bucketlog {command.name}\b(.*(?:\n     .*)*)", SECTIONS[command.name], re.M)
+    return set(re.findall(r"(?<![\w-])--?[a-zA-Z][\w-]*", synopsis))
+
+
 @pytest.mark.parametrize("command", COMMANDS.values(), ids=COMMANDS)
 def test_a_command_has_a_handler_help_and_exactly_its_flags_in_the_manual(command):
     assert inspect.iscoroutinefunction(command.handler().run)
     flags = {flag for option in command.handler().options for flag in option.flags}
-    assert flags_in(SECTIONS[command.name]) == flags
+    assert flags_in_synopsis(command) == flags
     with pytest.raises(Answered) as help:
         parse(["help", *command.name.split()])
     assert all(flag in str(help.value) for flag in flags)

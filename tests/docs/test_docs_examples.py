@@ -113,9 +113,17 @@ def test_the_python_reference(url):
     run_python("".join(text for _, text in blocks_of("docs/python.md")).replace(REAL_URL, url))
 
 
-def recipe(title, url):
-    section = text_of("docs/recipes.md").partition(f"## {title}\n")[2]
-    return re.search(r"^```\w+\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)[1].replace(REAL_URL, url)
+def section_of(page, title):
+    return text_of(page).partition(f"\n## {title}\n")[2].partition("\n## ")[0]
+
+
+def scripts_in(text):
+    return re.findall(r"^```sh\n(.*?)^```$", text, re.MULTILINE | re.DOTALL)
+
+
+def recipe(title, url, page="docs/recipes.md"):
+    [script] = scripts_in(section_of(page, title))
+    return script.replace(REAL_URL, url)
 
 
 @pytest.fixture
@@ -182,7 +190,7 @@ def test_the_page_on_expiry(db):
 def test_the_recipe_for_being_on_call(db, url):
     db.jobs.submit("nightly", "nightly-17")
     with pytest.raises(bucketlog.LeaseLost), db.lease("deploy"), db.unfenced():  # the shell is an operator's
-        printed = run_shell(recipe("On call", url))
+        printed = run_shell(recipe("On call", url, "docs/operations.md"))
     assert "oldest lease" in printed and [lease.state for lease in db.leases()] == ["broken"]
 
 
@@ -194,15 +202,14 @@ def test_the_recipes_for_a_tracker_and_for_bad_data(db, url):
     nonsense = """BUCKETLOG_AUTHOR=ci@runner-7 bucketlog patch issues/7 '{"status": "closed"}'"""
     run_shell(nonsense)
     db.patch("issues/7", {"priority": 2})
-    run_shell(recipe("Bad data", url))
+    run_shell(recipe("Bad data", url, "docs/recovery.md"))
     assert [db.get("issues/7").value[field] for field in ("status", "priority")] == ["open", 2]
     assert run_shell(f"{nonsense} || echo exit $?").endswith("exit 15\n")
     run_shell(f"bucketlog unfreeze --author runner-7; {nonsense}")
 
 
 def test_the_recipe_for_a_leaked_key(db, url):
-    section = text_of("docs/recipes.md").partition("## A leaked key\n")[2].partition("\n## ")[0]
-    looking, undoing = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+    looking, undoing = scripts_in(section_of("docs/recovery.md", "A leaked key"))
     for _ in range(17):
         db.add("n")
     db.commit(put={"n": "stolen", "planted": 1}, submit=[{"name": "miner"}])
@@ -227,9 +234,9 @@ def test_the_recipe_for_code_that_is_not_trusted(db, url, monkeypatch, key, stat
 
 
 def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):
-    section = text_of("docs/recipes.md").partition("## A lost region\n")[2].partition("\n## ")[0]
+    section = section_of("docs/recovery.md", "A lost region")
     section = section.replace(REAL_URL, url).replace("s3://my-standby", f"{url}-standby")
-    failing_over, retiring = re.findall(r"^```sh\n(.*?)^```$", section, re.MULTILINE | re.DOTALL)
+    failing_over, retiring = scripts_in(section)
     db.put("backed up", 1)
     run_shell(re.search(r"`(bucketlog backup .*?)`", section)[1])
     db.put("stranded", 2)
@@ -248,13 +255,16 @@ def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):
 
 def test_the_recipe_for_upgrading(db, url):
     Path("bucketlog.toml").write_text('[jobs.nightly]\ncommand = ["true"]\nschedule = "@daily"\n')
-    run_shell(recipe("Upgrading", url))
+    run_shell(recipe("Upgrading", url, "docs/operations.md"))
     assert [schedule.name for schedule in db.schedules.list()] == ["nightly"]
 
 
 def test_the_commands_for_operators(url):
     bucketlog.init(url)
-    for _, script in [*blocks_of("docs/operations.md"), *blocks_of("docs/recovery.md")]:
+    text = text_of("docs/operations.md") + text_of("docs/recovery.md")
+    for tested_above in "On call", "Upgrading", "Bad data", "A leaked key", "A lost region":
+        text = re.sub(rf"\n## {tested_above}\n.*?(?=\n## )", "", text, flags=re.DOTALL)
+    for script in scripts_in(text):
         with bucketlog.open(follow=False) as db:
             latest = db.commit(add={"n": 1}).commit
         # An earlier example drops the history.
