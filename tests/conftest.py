@@ -17,16 +17,17 @@ from bucketlog_lab.store import SECRET_KEY, LocalStore
 from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
 from bucketlog_lab.store.settings import client_environ
 
-pytest_plugins = ["bucket.aws_settings"]
+pytest.register_assert_rewrite("support")
+pytest_plugins = ["support.aws_settings"]
 hypothesis.settings.load_profile("ci")  # seeded, with no deadline. For new examples: --hypothesis-profile=default
 
 AMBIENT_PREFIXES = ("AWS_", "BUCKETLOG_", "BOTO_")
 PROXY_VARIABLES = ("http_proxy", "https_proxy", "all_proxy")
 # Tests whose paths start so make up `-m quick`, which should stay under a minute on two cores.
-QUICK = """promises/test_promise promises/test_write protocol/ checkout/ resets/ compatibility/ api/test_python_api
-replica/test_polling writer/test_write_guards local/test_local_state leases/test_lease_ jobs/test_job_ledger
-jobs/test_job_faults jobs/test_job_outages maintenance/test_collection transfer/test_import_commits
-api/test_unusual"""
+QUICK = """promises/test_promise promises/test_write protocol/ checkout/ resets/ recovery/ compatibility/
+api/test_python_api replica/test_polling writer/test_write_guards local/test_local_state leases/test_lease_
+jobs/test_job_ledger jobs/test_job_faults jobs/test_job_outages maintenance/test_collection
+transfer/test_import_commits api/test_unusual"""
 
 
 def pytest_itemcollected(item):
@@ -102,7 +103,7 @@ def shared_minio(no_cloud, tmp_path_factory):
         if os.environ.get("CI") == "true":
             pytest.fail("CI must run the tests against MinIO, and `minio` is not on the PATH")
         pytest.skip("`minio` is not on the PATH")
-    from minio_server import running_minio  # boto3 is slow to import, and most tests do not need it
+    from support.minio_server import running_minio  # boto3 is slow to import, and most tests do not need it
 
     with running_minio(tmp_path_factory.mktemp("minio")) as minio:
         yield minio
@@ -118,7 +119,7 @@ def other_server(name):
     """Only on request, since each worker would start its own."""
     if not os.environ.get("OTHER_SERVERS"):
         pytest.skip("set OTHER_SERVERS=1 to test against Ceph and SeaweedFS")
-    import other_servers
+    from support import other_servers
 
     with tempfile.TemporaryDirectory() as folder, getattr(other_servers, f"running_{name}")(Path(folder)) as server:
         yield server

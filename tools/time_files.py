@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "tests"))
-from minio_server import running_minio
+from support.minio_server import running_minio
 
 REPEATS = 3
 BUCKETLOG = [sys.executable, "-m", "bucketlog", "--quiet"]

@@ -10,4 +10,4 @@ Cause: `has_round_after` took any bytes but a mark's for a round.
 
 Fix: Bytes that are neither are read again.
 
-Test: `tests/resets/test_garbled_end_marks.py`.
+Test: `tests/recovery/test_garbled_end_marks.py`.

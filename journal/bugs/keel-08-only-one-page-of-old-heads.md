@@ -14,4 +14,4 @@ Fix: It takes the id to go on from, and the recovery asks until it has found a s
 Cost: One more listing if no version is sound.
 
 Test: `test_a_damaged_version_hides_no_write_that_the_one_before_holds` and
-`test_a_real_server_gives_back_a_deleted_head`, in `tests/resets/test_old_heads.py`.
+`test_a_real_server_gives_back_a_deleted_head`, in `tests/recovery/test_old_heads.py`.

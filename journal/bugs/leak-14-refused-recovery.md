@@ -14,4 +14,4 @@ cannot.
 
 **Cost.** None known.
 
-**Test.** In `tests/resets/test_recovery.py`, `test_a_recovery_that_loses_a_race_deletes_its_snapshot`.
+**Test.** In `tests/recovery/test_recovery.py`, `test_a_recovery_that_loses_a_race_deletes_its_snapshot`.

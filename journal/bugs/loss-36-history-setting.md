@@ -15,4 +15,4 @@ sees the setting.
 
 **Cost.** One new system record in format 2.
 
-**Test.** In `tests/resets/test_recovery.py`, `test_a_recovery_keeps_the_history_setting`.
+**Test.** In `tests/recovery/test_recovery.py`, `test_a_recovery_keeps_the_history_setting`.

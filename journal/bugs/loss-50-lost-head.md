@@ -41,4 +41,4 @@ scribe-04.
 Closed: Any store can now [choose to wait](../waiting-for-spares.md), and in a versioned bucket `recover` reads the `head` that was
 lost. With neither, [no fix can exist](../waiting-for-spares.md#what-no-rule-can-do), and the guarantees say so.
 
-Test: `tests/replica/test_spares.py` and `tests/resets/test_old_heads.py`.
+Test: `tests/replica/test_spares.py` and `tests/recovery/test_old_heads.py`.

@@ -16,4 +16,4 @@ MD5, but a mismatch there only leads to reading the object, so it is unchanged.
 
 Cost: One more GET for each damaged version.
 
-Test: `test_a_damaged_version_hides_no_write_that_the_one_before_holds`, in `tests/resets/test_old_heads.py`.
+Test: `test_a_damaged_version_hides_no_write_that_the_one_before_holds`, in `tests/recovery/test_old_heads.py`.

@@ -26,4 +26,4 @@ Tried: A reader called `is_overtaken` before it showed a recovery that had not o
 Second fix: Those signs left reads unchecked, and writers too if the anchor was lost or the winner went elsewhere. Now a recovery counts only once it
 owns `lineages/recoveries/n`, and readers check that. The anchor's sign is deleted. See [the rules of recovery](../rules-of-recovery.md).
 
-Tests: `tests/copies/test_rival_recoveries.py`, and `tests/resets/test_rival_recoveries_on_minio.py`.
+Tests: `tests/copies/test_rival_recoveries.py`, and `tests/recovery/test_rival_recoveries_on_minio.py`.

@@ -15,4 +15,4 @@ those rounds.
 
 Cost: None known.
 
-Test: `test_a_damaged_head_that_no_checksum_proves_so_is_mended_once_it_is_named`, in `tests/resets/test_old_heads.py`.
+Test: `test_a_damaged_head_that_no_checksum_proves_so_is_mended_once_it_is_named`, in `tests/recovery/test_old_heads.py`.

@@ -10,4 +10,4 @@ Cause: The look for an earlier try, which came with rows-05, always had 2 s.
 
 Fix: It has at most a third of the timeout.
 
-Test: `tests/resets/test_recovery_time_limit.py`.
+Test: `tests/recovery/test_recovery_time_limit.py`.

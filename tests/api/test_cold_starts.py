@@ -6,7 +6,7 @@ import sys
 import threading
 
 import pytest
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog.api import lingering

@@ -5,7 +5,7 @@ from statistics import mean
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Conflict, InvalidInput, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual

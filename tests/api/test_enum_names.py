@@ -3,7 +3,7 @@
 from enum import Enum
 
 import pytest
-from schedule_world import ScheduleWorld
+from support.schedule_world import ScheduleWorld
 
 from bucketlog import JobDefinition, LeaseHeld
 from bucketlog_lab.simulation import virtual

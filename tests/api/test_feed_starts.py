@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 from bucketlog import Unavailable, aio
 from bucketlog_lab.simulation import virtual

@@ -7,8 +7,8 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from upkeep_helpers import cut_off_after_a_swap
-from writer.test_interruptions import TOGETHER, beside_a_combiner, in_turn
+from support.interrupted_writes import TOGETHER, beside_a_combiner, in_turn
+from support.upkeep import cut_off_after_a_swap
 
 from bucketlog import Conflict, InvalidInput, LeaseLost, Outcome, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.api.ordering import ordered

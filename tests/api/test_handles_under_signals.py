@@ -6,8 +6,7 @@ import threading
 from contextlib import suppress
 
 import pytest
-from writer.test_interruptions import gathered, grouped, in_turn
-from writer.test_stopped_loops import LOOPS, both_databases, ctrl_c_at_first_swap, step
+from support.interrupted_writes import LOOPS, both_databases, ctrl_c_at_first_swap, gathered, grouped, in_turn, step
 
 import bucketlog
 from bucketlog import InvalidInput, OutcomeUnknown, Unavailable, aio

@@ -8,7 +8,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog import Diverged, Error, InvalidInput, NotRestored, aio

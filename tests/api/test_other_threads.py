@@ -10,7 +10,7 @@ import threading
 from contextlib import ExitStack, suppress
 
 import pytest
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog.environment import Environment

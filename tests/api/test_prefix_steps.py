@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from noted import noted_on
+from support.noted import noted_on
 
 from bucketlog import Unfinished
 from bucketlog.protocol import documents

@@ -10,7 +10,7 @@ import sys
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 import bucketlog
 from bucketlog.api.database import checkout_of

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from writer.test_starved_transactions import summing_up
+from support.busy_transactions import summing_up
 
 from bucketlog import Error, Unavailable
 from bucketlog.leases import grants

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 import pytest
-from upkeep_helpers import ON_REQUEST, fill
+from support.upkeep import ON_REQUEST, fill
 
 import bucketlog
 from bucketlog import HistoryGone, InvalidInput

@@ -16,7 +16,7 @@ import msgspec
 import pyarrow
 import pyarrow.parquet
 import pytest
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 from bucketlog import ExactFloat, InvalidInput
 from bucketlog.jobs.definitions import read_config

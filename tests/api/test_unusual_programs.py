@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from upkeep_helpers import UNASKED, fill, head_of, until
+from support.upkeep import UNASKED, fill, head_of, until
 
 import bucketlog
 from bucketlog import aio

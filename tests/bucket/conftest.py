@@ -1,12 +1,12 @@
 import asyncio
 import contextlib
-import http.client
 import subprocess
-from urllib.parse import urlsplit
 
 import pytest
 import uvloop
-from bucket.scripted_server import KEYS, ScriptedServer, reply
+from support.bucket_fixtures import front as front
+from support.bucket_fixtures import serve as serve
+from support.scripted_server import KEYS
 
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.bucket.traits import Traits
@@ -33,40 +33,12 @@ async def open_bucket():
 
 
 @pytest.fixture
-def serve():
-    with contextlib.ExitStack() as stack:
-        yield lambda answer, **options: stack.enter_context(ScriptedServer(answer, **options))
-
-
-@pytest.fixture
 def scripted(serve, open_bucket):
     """A bucket whose server answers every request with `answer`, and that server."""
 
     def start(answer, env=None, **variables):
         server = serve(answer)
         return open_bucket("s3://b/p", {**KEYS, "AWS_ENDPOINT_URL": server.endpoint, **variables}, env), server
-
-    return start
-
-
-@pytest.fixture
-def front(store, serve):
-    """Starts a server before the test store, which adds headers to each reply and answers some queries itself."""
-
-    def start(answers, **extra):
-        def answer(request):
-            if own := answers.get(request.target.partition("?")[2]):
-                return own
-            connection = http.client.HTTPConnection(urlsplit(store.endpoint).netloc)
-            connection.request(request.method, request.target, request.body, dict(request.headers))
-            with connection.getresponse() as said:
-                headers = {name.lower().replace("-", "_"): value for name, value in said.getheaders()}
-                whole = reply(said.status, said.read(), **headers, **extra)
-            connection.close()
-            return whole
-
-        endpoint = serve(answer).endpoint
-        return {"AWS_ENDPOINT_URL": endpoint, "AWS_ENDPOINT_URL_S3": endpoint}
 
     return start
 

@@ -3,7 +3,7 @@
 from urllib.parse import parse_qs
 
 import pytest
-from bucket.scripted_server import refusal, reply
+from support.scripted_server import refusal, reply
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Listed, Unknown

@@ -10,9 +10,9 @@ import pytest
 from botocore.auth import S3ExpressAuth, S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from bucket.aws_settings import in_seconds
-from bucket.scripted_server import KEYS, refusal, reply
-from minio_server import s3_client
+from support.aws_settings import in_seconds
+from support.minio_server import s3_client
+from support.scripted_server import KEYS, refusal, reply
 
 import bucketlog
 from bucketlog.bucket.client import BucketClient, Missing

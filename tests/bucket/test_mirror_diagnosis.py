@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 from bucketlog.bucket.doctor.diagnosis import Severity
 from bucketlog.bucket.doctor.mirror_checks import diagnose_mirror

@@ -4,7 +4,7 @@ import os
 from contextlib import aclosing
 
 import pytest
-from bucket.aws_settings import ROLE, log_in
+from support.aws_settings import ROLE, log_in
 
 import bucketlog
 from bucketlog.bucket.client import BucketClient

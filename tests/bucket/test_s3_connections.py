@@ -10,7 +10,7 @@ import uuid
 from contextlib import suppress
 
 import pytest
-from bucket.scripted_server import KEYS, refusal, reply
+from support.scripted_server import KEYS, refusal, reply
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.http.dialer import Dialer

@@ -14,8 +14,8 @@ from functools import partial
 import botocore.compat
 import botocore.credentials
 import pytest
-from bucket.aws_settings import in_seconds
-from bucket.scripted_server import refusal, reply
+from support.aws_settings import in_seconds
+from support.scripted_server import refusal, reply
 
 from bucketlog.bucket.credentials import role_cache
 from bucketlog.bucket.interface import Fetched, Hint

@@ -2,10 +2,10 @@ import math
 import socket
 
 import pytest
-from bucket.scripted_server import KEYS, refusal, reply
 from msgspec.structs import replace
+from support.scripted_server import KEYS, refusal, reply
 
-from bucketlog.bucket.doctor import checks as doctor
+from bucketlog.bucket.doctor import checks
 from bucketlog.bucket.doctor.checks import Severity, diagnose
 from bucketlog.bucket.http.connections import Pool
 from bucketlog.environment import Environment
@@ -150,7 +150,7 @@ def changing_replies(monkeypatch, change):
 
 @pytest.mark.parametrize(("status", "body"), [(413, b"<html>"), (400, b"<Error><Code>EntityTooLarge</Code></Error>")])
 async def test_a_limit_on_uploads_is_found(store, url, monkeypatch, status, body):
-    monkeypatch.setattr(doctor, "_QUICK_UPLOAD_S", math.inf)
+    monkeypatch.setattr(checks, "_QUICK_UPLOAD_S", math.inf)
     changing_replies(monkeypatch, lambda sent, it: replace(it, status=status, body=body) if len(sent) > 6e5 else it)
     found = await problems(url)
     assert list(found) == ["error uploads"]

@@ -1,7 +1,7 @@
 """No store is put where a lifecycle rule would take it away, and `doctor` finds a rule that came later."""
 
 import pytest
-from bucket.scripted_server import refusal, reply
+from support.scripted_server import refusal, reply
 
 import bucketlog
 from bucketlog.bucket.doctor.checks import Severity, diagnose

@@ -1,13 +1,12 @@
 """Replication that begins under open databases. MinIO does not mention it in a 304, or in the reply to a PUT."""
 
-import http.client
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 
 import pytest
-from bucket.scripted_server import ScriptedServer, reply
-from waiting import until
+from support.scripted_server import Route, ScriptedServer, reply
+from support.waiting import until
 
 import bucketlog
 from bucketlog.bucket.interface import Hint, NotModified, Stored
@@ -16,27 +15,9 @@ from bucketlog.environment import Environment
 URL = "s3://bucketlog/store"
 
 
-class Route:
-    """One address that leads to either site."""
-
-    def __init__(self, site):
-        self.site = site
-        self.before_swap = lambda: None
-
-    def __call__(self, request):
-        if request.method == "PUT" and request.target.endswith("/head"):
-            self.before_swap()
-        with closing(http.client.HTTPConnection(self.site.endpoint.removeprefix("http://"))) as connection:
-            connection.request(request.method, request.target, request.body, dict(request.headers))
-            answer = connection.getresponse()
-            headers = {name.lower().replace("-", "_"): value for name, value in answer.getheaders()}
-            body = answer.read()
-        return reply(answer.status, body, **headers | {"transfer_encoding": None, "content_length": len(body)})
-
-
 @pytest.fixture
 def sites(shared_minio, tmp_path, monkeypatch):
-    import minio_server
+    from support import minio_server
 
     monkeypatch.setattr(minio_server.secrets, "token_hex", lambda _: "one-secret-for-both-sites")
     with ExitStack() as stack:
@@ -47,7 +28,7 @@ def sites(shared_minio, tmp_path, monkeypatch):
 
 @pytest.mark.timeout(400)
 def test_replication_that_begins_under_open_databases_loses_no_write(sites, tmp_path, monkeypatch):
-    from minio_server import replicate, s3_client
+    from support.minio_server import replicate, s3_client
 
     def has_head(site):
         return "Contents" in s3_client(site.environ()).list_objects_v2(Bucket=site.bucket, Prefix="store/head")

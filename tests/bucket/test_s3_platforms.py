@@ -4,7 +4,7 @@ import errno
 import socket
 
 import pytest
-from bucket.scripted_server import KEYS, reply
+from support.scripted_server import KEYS, reply
 
 from bucketlog.bucket.http import host
 

@@ -1,9 +1,9 @@
 """A bucket with a twin at another site is refused, since each would accept writes that the other overwrites."""
 
 import pytest
-from bucket.scripted_server import KEYS, reply
-from minio_server import end_replication, replicate, running_minio, s3_client
-from waiting import until
+from support.minio_server import end_replication, replicate, running_minio, s3_client
+from support.scripted_server import KEYS, reply
+from support.waiting import until
 
 import bucketlog
 from bucketlog.bucket.doctor.checks import Severity, diagnose

@@ -6,7 +6,7 @@ import struct
 import time
 
 import pytest
-from bucket.scripted_server import KEYS, refusal, reply
+from support.scripted_server import KEYS, refusal, reply
 
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, Listed, NotModified, Page, Stored
 from bucketlog.environment import Environment

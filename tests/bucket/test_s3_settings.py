@@ -3,7 +3,7 @@ import sys
 import time
 
 import pytest
-from bucket.scripted_server import KEYS
+from support.scripted_server import KEYS
 
 from bucketlog.bucket.credentials.keys import Resolver
 from bucketlog.bucket.s3 import S3Bucket

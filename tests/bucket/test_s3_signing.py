@@ -6,7 +6,7 @@ import pytest
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from bucket.scripted_server import KEYS, reply
+from support.scripted_server import KEYS, reply
 
 from bucketlog.bucket.interface import CREATE
 

@@ -9,9 +9,9 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
-from bucket.aws_settings import ROLE, grant_role, in_seconds, log_in
-from bucket.scripted_server import KEYS, ScriptedServer, refusal, reply
-from waiting import until_async
+from support.aws_settings import ROLE, grant_role, in_seconds, log_in
+from support.scripted_server import KEYS, ScriptedServer, refusal, reply
+from support.waiting import until_async
 
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint, Unknown

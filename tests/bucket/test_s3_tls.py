@@ -10,8 +10,8 @@ import subprocess
 import time
 
 import pytest
-from bucket.scripted_server import KEYS, reply
-from waiting import readable
+from support.scripted_server import KEYS, reply
+from support.waiting import readable
 
 from bucketlog.bucket.http import host
 from bucketlog.bucket.interface import CREATE, Fetched, Hint, Stored

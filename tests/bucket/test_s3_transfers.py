@@ -6,9 +6,9 @@ import time
 from functools import partial
 
 import pytest
-from bucket.scripted_server import refusal, reply
+from support.scripted_server import refusal, reply
 
-from bucketlog.bucket.http import connections as http
+from bucketlog.bucket.http import connections
 from bucketlog.bucket.interface import CREATE, Fetched, Stored
 from bucketlog.bucket.slowness import Headway
 
@@ -97,12 +97,12 @@ async def test_a_bulky_upload_that_timed_out_gets_longer_if_the_server_answers(
 )
 async def test_an_upload_is_queued_whole_only_after_a_quick_one(scripted, monkeypatch, answer, quick_s, is_whole):
     def noting_limit(connection, *arguments):
-        limits.append(connection._socket.getsockopt(socket.IPPROTO_TCP, http._TCP_NOTSENT_LOWAT))
+        limits.append(connection._socket.getsockopt(socket.IPPROTO_TCP, connections._TCP_NOTSENT_LOWAT))
         return exchange(connection, *arguments)
 
-    limits, exchange, size = [], http.Connection.exchange, 1 << 20
-    monkeypatch.setattr(http.Connection, "exchange", noting_limit)
-    monkeypatch.setattr(http, "_QUICK_UPLOAD_S", quick_s)
+    limits, exchange, size = [], connections.Connection.exchange, 1 << 20
+    monkeypatch.setattr(connections.Connection, "exchange", noting_limit)
+    monkeypatch.setattr(connections, "_QUICK_UPLOAD_S", quick_s)
     bucket, _ = scripted(answer)
     for body in bytes(size), bytes(size), BODY:
         await bucket.put("head", body, replaces=CREATE, timeout_s=30)

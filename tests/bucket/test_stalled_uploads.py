@@ -1,12 +1,10 @@
 """A large upload gives up in time if the bucket has stopped writing, but not if it is only slow."""
 
 import asyncio
-from random import Random
 
 import pytest
-from bucket.test_upload_window import ProxiedLink
+from support.slow_uploads import BODY, ProxiedLink, seconds_to_give_up
 
-from bucketlog import Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.client import BucketClient
 from bucketlog.bucket.interface import Fetched, Hint, Stored, Unknown
@@ -14,22 +12,6 @@ from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.environment import VirtualEnvironment
 from bucketlog_lab.simulation.world import World
-
-BODY = Random(0).randbytes(500_000)
-
-
-async def seconds_to_give_up(world, timeout_s, method="PUT", prefix=""):
-    """Of a large put, whose upload is the first request to hang."""
-    a = await world.start("a", follow=False, timeout=timeout_s)
-    await a.db.put("small", 1)
-    hangs = world.bucket.inject("hang", "PUT", "lineages/", when=lambda key: "/attachments/" in key)
-    putting, began_at = a.spawn(a.db.put("large", BODY.hex())), true_time()
-    while not hangs.fired:
-        await asyncio.sleep(0.1)
-    world.bucket.inject("hang", method, prefix)
-    with pytest.raises(Unavailable):
-        await putting
-    return true_time() - began_at
 
 
 @pytest.mark.parametrize("timeout_s", [10, 30, 60])

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 
 import pytest
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 import bucketlog
 from bucketlog import errors

@@ -3,33 +3,13 @@
 import asyncio
 
 import pytest
+from support.slow_uploads import PART, BurstyLink, ProxiedLink
 
 from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import DIRECTORY, Fetched, Hint, Stored, Traffic, Unknown
-from bucketlog.protocol.names import SPOT_CHECK
 from bucketlog.tasks import run_each
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.environment import VirtualEnvironment
 from bucketlog_lab.simulation.loop import true_time
-
-PART = bytes(3_500_000)
-
-
-class ProxiedLink:
-    """It passes on even a body whose sender has given up."""
-
-    url = "s3://virtual/store"
-
-    def __init__(self, bytes_per_s):
-        self.traffic, self.sent, self._bytes_per_s, self._free_at = Traffic(), 0, bytes_per_s, 0
-
-    async def put(self, key, body, replaces, timeout_s):
-        if key == SPOT_CHECK:  # a few bytes, on a connection of their own
-            return Stored("etag")
-        self.sent += 1
-        self._free_at = max(self._free_at, true_time()) + len(body) / self._bytes_per_s
-        await asyncio.sleep(min(timeout_s, takes_s := self._free_at - true_time() + 0.2))
-        return Stored("etag") if takes_s < timeout_s else Unknown(Hint.FAILED, "timed out", is_timeout=True)
 
 
 @pytest.mark.parametrize("parts", [12, 120])
@@ -49,25 +29,6 @@ async def test_many_middling_ones_get_the_time_that_they_need_together():
     client = BucketClient(link, VirtualEnvironment(), 30)
     await asyncio.gather(*(client.create(f"attachment{number}", bytes(160_000)) for number in range(30)))
     assert link.sent <= 4 * 30
-
-
-class BurstyLink(ProxiedLink):
-    """The first upload lands unseen, so the later ones are refused. Downloads move every 2 s."""
-
-    downloads, capabilities = 0, DIRECTORY  # whose ETags prove nothing
-
-    async def put(self, key, body, replaces, timeout_s):
-        reply = await super().put(key, body, replaces, timeout_s)
-        return Unknown(Hint.RACED, "HTTP 412") if isinstance(reply, Stored) and key != SPOT_CHECK else reply
-
-    async def get(self, key, timeout_s):
-        self.downloads += 1
-        for _ in range(20):
-            await asyncio.sleep(min(2, timeout_s))
-            if timeout_s < 2:
-                return Unknown(Hint.FAILED, "timed out", is_timeout=True)
-            self.traffic.moved_bytes += len(PART) // 20
-        return Fetched(PART, "etag", len(PART))
 
 
 @virtual

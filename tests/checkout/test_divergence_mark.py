@@ -4,7 +4,7 @@ import asyncio
 from contextlib import nullcontext
 
 import pytest
-from spare_helpers import roll_back_unnoticed
+from support.spares import roll_back_unnoticed
 
 from bucketlog import Diverged, JoinRefused, aio
 from bucketlog_lab.simulation import virtual

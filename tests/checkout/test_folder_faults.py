@@ -8,8 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from spare_helpers import roll_back_unnoticed
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
+from support.spares import roll_back_unnoticed
+from support.upkeep import ON_REQUEST, bulk_import, fill, records
 
 from bucketlog import DiskError, Diverged, Error, JoinRefused, NotRestored
 from bucketlog.api.database import checkout_of

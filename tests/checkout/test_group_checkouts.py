@@ -5,7 +5,7 @@ import stat
 from contextlib import suppress
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 from bucketlog import DiskError, JobDefinition
 from bucketlog.local.folder import make_folder, require_owner

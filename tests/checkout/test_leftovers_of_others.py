@@ -1,7 +1,7 @@
 """What an earlier process left undone, on the machine or in the bucket, does not keep a checkout from working."""
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, head_of, records, recover
+from support.upkeep import ON_REQUEST, bulk_import, cut_off_after_a_swap, head_of, records, recover
 
 from bucketlog import Corrupt, Unfinished
 from bucketlog_lab.simulation import virtual

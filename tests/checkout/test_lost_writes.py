@@ -6,8 +6,8 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from test_own_writes import put_as_the_disk_fills, with_old_value
-from upkeep_helpers import ON_REQUEST, fill, records, recover
+from support.full_disk import put_as_the_disk_fills, with_old_value
+from support.upkeep import ON_REQUEST, fill, records, recover
 
 from bucketlog import Diverged, aio
 from bucketlog_lab.simulation import virtual

@@ -1,7 +1,7 @@
 """A checkout that history has passed is replaced only if the log has all its writes, or once its copy is kept."""
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, kept_records, records
+from support.upkeep import ON_REQUEST, fill, kept_records, records
 
 from bucketlog import Diverged, JoinRefused, Unavailable, aio
 from bucketlog_lab.simulation import virtual

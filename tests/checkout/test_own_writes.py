@@ -7,8 +7,9 @@ import shutil
 from pathlib import Path
 
 import pytest
-from spare_helpers import roll_back_unnoticed
-from upkeep_helpers import ON_REQUEST, fill, lose_spares, recover
+from support.full_disk import put_as_the_disk_fills, with_old_value
+from support.spares import roll_back_unnoticed
+from support.upkeep import ON_REQUEST, fill, lose_spares, recover
 
 from bucketlog import DiskError, Diverged, HistoryGone, OutcomeUnknown
 from bucketlog_lab.simulation import virtual
@@ -19,22 +20,6 @@ OFFLINE = {"max_staleness": None, "follow": False}
 
 def no_room(*_, **__):
     raise OSError(errno.ENOSPC, "No space left on device")
-
-
-async def put_as_the_disk_fills(world, node, on_full=lambda: None):
-    held = world.bucket.inject("hold_reply", "PUT", "head", count=1)
-    putting = node.spawn(node.db.put("k", "new"))
-    await held.reached()
-    node.env.free_bytes = 0
-    on_full()
-    held.release()
-    return await putting
-
-
-async def with_old_value(world):
-    a = await world.start("a", follow=False)
-    await a.db.put("k", "old")
-    return a
 
 
 async def exported(db):

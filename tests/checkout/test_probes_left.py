@@ -1,6 +1,6 @@
 """What an interrupted `doctor` leaves is no trace of a store."""
 
-from copies.places import BACKUP
+from support.places import BACKUP
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

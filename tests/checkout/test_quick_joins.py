@@ -5,7 +5,7 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog import JoinRefused, NotRestored, Unavailable

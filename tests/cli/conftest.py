@@ -1,5 +1,5 @@
 import pytest
-from shell import Shell
+from support.shell import Shell
 
 import bucketlog
 

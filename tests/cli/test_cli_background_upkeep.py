@@ -7,8 +7,8 @@ import sys
 from random import Random
 
 import pytest
-from shell import PATIENCE_S, until
-from waiting import readable
+from support.shell import PATIENCE_S, until
+from support.waiting import readable
 
 import bucketlog
 from bucketlog.api.database import checkout_of

@@ -3,14 +3,14 @@
 import os
 import signal
 import sys
-import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from namespaces import in_namespaces
-from shell import PATIENCE_S, until
-from test_cli_runners import define, outcomes, script
+from cli.renewers import HUNG_AFTER_ITS_COMMANDS, lapse_leases, renewers
+from cli.runners import define, outcomes, script
+from support.namespaces import in_namespaces
+from support.shell import PATIENCE_S, until
 
 from bucketlog.supervisor.watchdog.family import read_process
 from bucketlog_lab.store import Fault
@@ -101,28 +101,6 @@ async def main():
     async with bucketlog.aio.open() as db:
         await db.work({"hog": hog, "small": small}, ttl=4, concurrency=2, max_jobs=2)
 
-asyncio.run(main())
-"""
-# Its commands end once `hog` has begun to read a named pipe, on the loop.
-HUNG_AFTER_ITS_COMMANDS = """
-import asyncio, ctypes, glob, os, sys
-import bucketlog
-
-async def hog(job):
-    while len(glob.glob("started-*")) < 3:
-        await asyncio.sleep(0.05)
-    pipe, libc = os.open("gate", os.O_RDWR), getattr(ctypes, sys.argv[1])(None)
-    libc.creat(b"hogging", 0o600)
-    libc.read(pipe, ctypes.create_string_buffer(1), 1)
-
-async def main():
-    script = 'touch started-$$; until [ -e hogging ]; do sleep 0.05; done; '
-    script += 'echo "$BUCKETLOG_JOB_ARGS" > "$BUCKETLOG_RESULT"'
-    small = bucketlog.JobDefinition(command=["sh", "-c", script])
-    async with bucketlog.aio.open() as db:
-        print(await db.work({"hog": hog, "small": small}, ttl=4, concurrency=4, max_jobs=4))
-
-os.environ["MY_TOKEN"] = "swordfish"
 asyncio.run(main())
 """
 # A block starts its thread, and ends once `hog` has blocked the loop. Then its command ends.
@@ -258,16 +236,6 @@ def unblock(cli):
     (cli.folder / "gate").write_text("x")
 
 
-def renewers(cli):
-    def words(process):
-        try:
-            return (process / "cmdline").read_bytes() if (process / "cwd").samefile(cli.folder) else b""
-        except OSError:
-            return b""
-
-    return [process for process in Path("/proc").glob("[0-9]*") if b"renewer.serving" in words(process)]
-
-
 @pytest.mark.parametrize("prelude", ["", "import os; del os.memfd_create"], ids=["plain", "as on conda"])
 def test_a_call_that_keeps_the_gil_costs_no_job(cli, teammate, prelude):
     runner = start_blocked(cli, teammate, "keeps_the_gil", prelude=prelude)
@@ -367,12 +335,6 @@ def test_of_several_jobs_only_the_one_that_blocks_the_loop_is_timed_out(cli, tea
     assert teammate.jobs.wait("victim", 5).state == "running"
     unblock(cli)
     assert outcomes(teammate.jobs.wait("victim", PATIENCE_S)) == ["done"]
-
-
-def lapse_leases(store, ttl_s, client=None):
-    store.set_faults([Fault("outage", client=client)])
-    time.sleep(ttl_s + 1)
-    store.clear_faults()
 
 
 def test_a_sole_job_that_blocks_the_loop_is_timed_out_though_an_outage_has_cost_its_lease(cli, teammate, store):

@@ -6,9 +6,9 @@ import sys
 import time
 
 import pytest
-from shell import PATIENCE_S, until
-from test_cli_renewer import await_renewals, renewer_of
-from test_cli_runners import define, outcomes, script
+from cli.renewers import await_renewals, renewer_of
+from cli.runners import define, outcomes, script
+from support.shell import PATIENCE_S, until
 
 from bucketlog.protocol.names import round_of
 from bucketlog_lab.store import Fault

@@ -4,9 +4,9 @@ import os
 import sys
 
 import pytest
-from shell import COMMAND, PATIENCE_S, until
-from test_cli_renewer import await_exit, await_renewals, grants
-from test_cli_runners import define, outcomes, script
+from cli.renewers import await_exit, await_renewals, grants
+from cli.runners import define, outcomes, script
+from support.shell import COMMAND, PATIENCE_S, until
 
 import bucketlog
 

@@ -1,6 +1,6 @@
 """`doctor` passes no store that takes no write."""
 
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 
 def test_it_notices_that_all_but_head_is_gone(cli, store, url):

@@ -4,10 +4,10 @@ import json
 import os
 import sys
 
-from shell import PATIENCE_S, until
-from test_cli_blocked_runners import HUNG_AFTER_ITS_COMMANDS
-from test_cli_runners import define, outcomes, script
-from test_cli_serve import request
+from cli.renewers import HUNG_AFTER_ITS_COMMANDS
+from cli.runners import define, outcomes, script
+from support.rpc_client import request
+from support.shell import PATIENCE_S, until
 
 DATA = bytes(range(128)) * 72_000  # two pieces
 

@@ -5,8 +5,8 @@ import sys
 import time
 
 import pytest
-from shell import PATIENCE_S, until
-from test_cli_runners import define, outcomes, script
+from cli.runners import define, outcomes, script
+from support.shell import PATIENCE_S, until
 
 import bucketlog
 from bucketlog_lab.store import Fault

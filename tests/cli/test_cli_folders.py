@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 import pytest
-from shell import PATIENCE_S
+from support.shell import PATIENCE_S
 
 import bucketlog
 from bucketlog.local.folder import kept_copies

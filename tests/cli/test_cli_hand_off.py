@@ -13,8 +13,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from shell import PATIENCE_S, next_event, until
-from test_cli_runners import define, outcomes, script
+from cli.hand_off_hosts import CALLER, PATIENT, run, start_host
+from cli.runners import define, outcomes, script
+from support.shell import PATIENCE_S, until
 
 import bucketlog
 from bucketlog.handoff.line import Request, address_of
@@ -24,34 +25,12 @@ from bucketlog_lab.store import Fault
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="commands are handed off only on Linux")
 
-# A busy test machine must not pass for a stopped host, except in the tests of one.
-PATIENT = "import bucketlog.handoff.line as line; line.SILENCE_S = 60\n"
-CALLER = [sys.executable, "-c", PATIENT + TELLING_COMMAND[-1]]
 # It hangs up on a silent host as usual, but not on one that is only slow to reach the step at which it stops.
 UNTIL_PAUSED = """
 from bucketlog.handoff.caller import Call
 from bucketlog_lab.machine import is_paused
 hang_up = Call._hang_up
 Call._hang_up = lambda call: is_paused({pid}) and hang_up(call)
-"""
-HOST = """
-import os, pkgutil, signal, sys
-import bucketlog.cli
-step, when, name = sys.argv[1:4]
-del sys.argv[1:4]
-if step:
-    place, _, attribute = step.rpartition(".")
-    owner = pkgutil.resolve_name(f"bucketlog.{place}")
-    original, signals = getattr(owner, attribute), [getattr(signal, name)]
-
-    def striking(*args, **options):
-        result = original(*args, **options) if when == "after" else None
-        while signals:
-            os.kill(os.getpid(), signals.pop())
-        return result if when == "after" else original(*args, **options)
-
-    setattr(owner, attribute, striking)
-bucketlog.cli.main()
 """
 STEPS = {
     "before it reads the call": ("handoff.host.is_equal", "after"),
@@ -61,21 +40,6 @@ STEPS = {
     "before it answers": ("handoff.host.Caller.print", "before"),
     "before it gives the exit code": ("handoff.host.Caller.exit", "before"),
 }
-
-
-def start_host(cli, step=("", ""), fault=""):
-    host = cli.start(*step, fault, "--json", "follow", command=[sys.executable, "-c", PATIENT + HOST])
-    next_event(host, "following")
-    name = address_of(cli.folder / ".bucketlog")[1:]
-    until(lambda: name in Path("/proc/net/unix").read_text(errors="replace"))
-    return host
-
-
-def run(cli, *words, stdin=b"", env=None, command=CALLER, **options):
-    """Its exit code and what it printed, and whether a host did the work."""
-    options = {"cwd": cli.folder, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE} | options
-    done = subprocess.run([*command, *words], input=stdin, env=os.environ | (env or {}), timeout=PATIENCE_S, **options)
-    return (done.returncode, done.stdout, done.stderr.replace(BY_ITSELF, b"")), BY_ITSELF not in done.stderr
 
 
 def messages(teammate):

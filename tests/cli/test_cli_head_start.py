@@ -5,7 +5,7 @@ import os
 from contextlib import AsyncExitStack
 
 import pytest
-import shell
+from support import shell
 
 from bucketlog_lab.bench import gateway
 

@@ -6,9 +6,9 @@ import sys
 import time
 
 import pytest
-from bucket.scripted_server import ScriptedServer, reply
-from shell import PATIENCE_S, until
-from test_cli_hand_off import CALLER, run, start_host
+from cli.hand_off_hosts import CALLER, run, start_host
+from support.scripted_server import ScriptedServer, reply
+from support.shell import PATIENCE_S, until
 
 from bucketlog import Unavailable
 from bucketlog_lab.store.settings import SECRET_KEY

@@ -5,9 +5,8 @@ import threading
 import time
 
 import pytest
-from shell import PATIENCE_S, until
-from test_cli_job_timeouts import start_gated
-from test_cli_runners import define, outcomes
+from cli.runners import define, outcomes, start_gated
+from support.shell import PATIENCE_S, until
 
 import bucketlog
 from bucketlog_lab.store import Fault

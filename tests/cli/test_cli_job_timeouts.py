@@ -5,23 +5,10 @@ import signal
 import time
 
 import pytest
-from shell import COMMAND, PATIENCE_S, until
-from test_cli_runners import define, family_of, needs_proc, outcomes, script
+from cli.runners import TIMEOUT_S, family_of, needs_proc, outcomes, start_gated
+from support.shell import PATIENCE_S, until
 
 from bucketlog_lab.store import Fault
-
-BUCKETLOG = " ".join(COMMAND)
-TIMEOUT_S = 6
-
-
-def start_gated(cli, teammate, words, ttl):
-    """The job runs those words once there is a file named `go`."""
-    gate = "touch started; until [ -e go ]; do sleep 0.05; done"
-    define(cli, task=script(f"{gate}; {BUCKETLOG} --timeout {TIMEOUT_S} {words}", attempts=1))
-    teammate.jobs.submit("task", "one")
-    runner = cli.start("work", "--until-idle", "--ttl", str(ttl))
-    until((cli.folder / "started").exists)
-    return runner
 
 
 @pytest.mark.parametrize(("words", "ttl"), [("put a 1", 60), ("sync", 60), ("gc", 8)])

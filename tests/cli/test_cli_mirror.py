@@ -2,7 +2,7 @@
 
 import uuid
 
-from waiting import until
+from support.waiting import until
 
 from bucketlog_lab.store import Fault
 

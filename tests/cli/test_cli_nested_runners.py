@@ -1,7 +1,7 @@
 import signal
 
-from shell import COMMAND, until
-from test_cli_runners import GATED, define, outcomes, script
+from cli.runners import GATED, define, outcomes, script
+from support.shell import COMMAND, until
 
 
 def test_a_runner_in_a_cancelled_job_saves_no_result_though_nobody_has_told_it(cli, teammate):

@@ -4,8 +4,8 @@ import re
 import urllib.request
 
 import pytest
-from cli.test_cli_runners import define, keys_that_hold, script, work_until_idle
-from shell import PATIENCE_S, next_event, until
+from cli.runners import define, keys_that_hold, script, work_until_idle
+from support.shell import PATIENCE_S, next_event, until
 
 from bucketlog import Corrupt, InvalidInput, Unavailable
 from bucketlog.jobs.output.transcript import CHUNK_BYTES, FIRST_BYTES

@@ -4,18 +4,15 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import time
-from collections import Counter
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from namespaces import in_namespaces
-from shell import COMMAND, PATIENCE_S, until
-from test_cli_blocked_runners import lapse_leases, renewers
-from test_cli_runners import define, outcomes, script
+from cli.renewers import await_exit, await_renewals, grants, lapse_leases, renewer_of, renewers
+from cli.runners import define, outcomes, script
+from support.namespaces import in_namespaces
+from support.shell import COMMAND, PATIENCE_S, until
 
 import bucketlog
 from bucketlog.supervisor.renewer import runner_process
@@ -59,41 +56,10 @@ def start(cli, teammate, id="one", ttl_s=TTL_S, before=(), once_open="", **args)
     return runner
 
 
-def await_exit(runner, db):
-    """For as long as it goes on committing, since a crowded core may take minutes to start dozens of jobs."""
-    while True:
-        commit = db.sync().commit
-        with suppress(subprocess.TimeoutExpired):
-            return runner.wait(PATIENCE_S)
-        assert db.sync().commit > commit, "the runner has stopped making progress"
-
-
-def await_renewals(store, url, count=5):
-    """Of whichever heartbeat is quickest. Five take longer than the TTL."""
-    seen = set()
-
-    def has_seen_enough():
-        time.sleep(0.2)  # each look costs the store two requests
-        seen.update((key, store.read(key)) for key in store.list(f"{url}/leases/"))
-        return max(Counter(key for key, _ in seen).values(), default=0) >= count
-
-    until(has_seen_enough)
-
-
-def grants(db):
-    changes = (change for commit in db.log(system=True) for change in commit.system_changes)
-    return Counter(it.key for it in changes if it.key.startswith(("leases/job/", "leases/lock/")) and not it.deleted)
-
-
 def finish(cli, teammate, may_lapse=False):
     (cli.folder / "gate").write_text("x")
     assert outcomes(teammate.jobs.wait("one", PATIENCE_S)) == ["done"]
     assert may_lapse or set(grants(teammate).values()) == {1}
-
-
-def renewer_of(cli):
-    until(lambda: len(renewers(cli)) == 1)
-    return int(renewers(cli)[0].name)
 
 
 def watch(cli, **options):

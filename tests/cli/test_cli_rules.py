@@ -6,9 +6,9 @@ import os
 import sys
 
 import pytest
-from shell import PATIENCE_S
-from test_cli_blocked_runners import HUNG_AFTER_ITS_COMMANDS
-from test_cli_serve import request
+from cli.renewers import HUNG_AFTER_ITS_COMMANDS
+from support.rpc_client import request
+from support.shell import PATIENCE_S
 
 from bucketlog import JobDefinition, aio
 from bucketlog.api.database import checkout_of

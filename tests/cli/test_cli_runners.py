@@ -8,27 +8,23 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from shell import COMMAND, PATIENCE_S, next_event, until
+from cli.runners import (
+    GATED,
+    _words,
+    define,
+    family_of,
+    keys_that_hold,
+    needs_proc,
+    outcomes,
+    script,
+    wait_for_warning,
+    work_until_idle,
+)
+from support.shell import COMMAND, PATIENCE_S, next_event, until
 
 from bucketlog_lab.store import Fault
 
 TOKEN = "token-that-a-job-printed"
-
-
-def define(shell, **jobs):
-    tables = [
-        f"[jobs.{name}]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
-        for name, settings in jobs.items()
-    ]
-    (shell.folder / "bucketlog.toml").write_text("".join(tables))
-
-
-def script(text, **settings):
-    return {"command": ["sh", "-c", text], **settings}
-
-
-def outcomes(job):
-    return [attempt.outcome for attempt in job.attempts]
 
 
 def state_of(pid):
@@ -39,34 +35,6 @@ def is_bystander(pid):
     with suppress(OSError):
         return b"# bystander" in Path(f"/proc/{pid}/cmdline").read_bytes()
     return False
-
-
-def family_of(pid):
-    children = [int(child) for task in Path(f"/proc/{pid}/task").iterdir() for child in _words(task / "children")]
-    return [pid, *(member for child in children for member in family_of(child))]
-
-
-def _words(path):
-    try:
-        return path.read_text().split()
-    except OSError:
-        return []
-
-
-def work_until_idle(shell, code=0):
-    """Its output and its log, which may hold a job's traceback."""
-    runner = shell.start("work", "--until-idle")
-    out, err = (text.decode() for text in runner.communicate(timeout=PATIENCE_S))
-    assert runner.returncode == code, err
-    return out, err
-
-
-def wait_for_warning(runner, text):
-    assert any(text.encode() in line for line in runner.stderr)
-
-
-GATED = "echo $$ >> starts; until [ -e open ]; do sleep 0.05; done"
-needs_proc = pytest.mark.skipif(sys.platform != "linux", reason="it looks at processes through /proc")
 
 
 @needs_proc
@@ -232,10 +200,6 @@ def test_a_command_saves_nothing_after_a_cancel(cli, teammate, is_paused):
     [cancel] = [commit.commit for commit in teammate.log(system=True) if commit.message == "cancel job one"]
     assert teammate.get("count").version < cancel
     assert teammate.leases() == []
-
-
-def keys_that_hold(store, url, text):
-    return [key for key in store.list(url + "/") if text.encode() in store.read(key)]
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

@@ -9,10 +9,7 @@ import subprocess
 from contextlib import ExitStack, chdir
 
 import pytest
-
-
-def request(method, /, **params):
-    return json.dumps({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).encode() + b"\n"
+from support.rpc_client import request
 
 
 def test_files_serve_as_its_standard_streams_and_keep_every_digit(cli):

@@ -7,7 +7,7 @@ import signal
 import sys
 import urllib.request
 
-from shell import COMMAND, PATIENCE_S, next_event, until
+from support.shell import COMMAND, PATIENCE_S, next_event, until
 
 import bucketlog
 from bucketlog_lab.store import SECRET_KEY, Fault

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from shell import PATIENCE_S
+from support.shell import PATIENCE_S
 
 from bucketlog_lab.store import Fault
 

@@ -4,7 +4,7 @@ import errno
 import time
 
 import pytest
-from shell import until
+from support.shell import until
 
 import bucketlog
 from bucketlog import JobDefinition

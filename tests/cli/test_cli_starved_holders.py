@@ -5,7 +5,7 @@ import os
 import sys
 
 import pytest
-from shell import COMMAND, until
+from support.shell import COMMAND, until
 
 import bucketlog
 

@@ -8,8 +8,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from shell import COMMAND
-from waiting import until
+from support.shell import COMMAND
+from support.waiting import until
 
 import bucketlog
 

@@ -6,7 +6,7 @@ import os
 import termios
 
 import pytest
-from shell import PATIENCE_S, until
+from support.shell import PATIENCE_S, until
 
 
 def unread_bytes(pipe):

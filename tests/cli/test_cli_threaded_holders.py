@@ -5,9 +5,8 @@ import signal
 import sys
 
 import pytest
-from shell import PATIENCE_S, until
-from test_cli_blocked_runners import renewers
-from test_cli_renewer import await_renewals, renewer_of
+from cli.renewers import await_renewals, renewer_of, renewers
+from support.shell import PATIENCE_S, until
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="there is a renewer only on Linux")
 

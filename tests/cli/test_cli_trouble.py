@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from shell import COMMAND, PATIENCE_S, until
+from support.shell import COMMAND, PATIENCE_S, until
 
 import bucketlog
 from bucketlog_lab.store import Fault

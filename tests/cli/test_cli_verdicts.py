@@ -9,8 +9,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from shell import COMMAND, PATIENCE_S, next_event, until
-from test_cli_runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
+from cli.runners import GATED, define, needs_proc, outcomes, script, wait_for_warning, work_until_idle
+from support.shell import COMMAND, PATIENCE_S, next_event, until
 
 import bucketlog
 from bucketlog.jobs.output import creation_watch

@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from shell import COMMAND, PATIENCE_S, until
+from support.shell import COMMAND, PATIENCE_S, until
 
 from bucketlog_lab.store import SECRET_KEY, Fault
 

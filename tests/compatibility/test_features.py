@@ -6,9 +6,9 @@ import sys
 from collections import UserDict
 
 import pytest
-from copies.places import BACKUP, NEW, recover_to, start_at
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, fill, head_of, records
+from support.places import BACKUP, NEW, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, head_of, records
 
 import bucketlog
 from bucketlog import Conflict, Error, NeedsUpgrade, OutcomeUnknown

@@ -1,8 +1,8 @@
 """The first release's `recover` said only in `head` what it went on from, and left the older objects in the bucket."""
 
 import pytest
-from compatibility.test_upgrade import released
-from upkeep_helpers import records, recover
+from support.released_stores import released
+from support.upkeep import records, recover
 
 from bucketlog import Diverged
 from bucketlog.protocol import names

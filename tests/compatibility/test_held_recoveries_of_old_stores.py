@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from compatibility.test_upgrade import released
-from upkeep_helpers import head_of, recover
+from support.released_stores import released
+from support.upkeep import head_of, recover
 
 from bucketlog import Conflict, OutcomeUnknown
 from bucketlog.protocol import names

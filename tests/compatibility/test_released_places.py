@@ -3,10 +3,10 @@
 from functools import partial
 
 import pytest
-from compatibility.test_upgrade import FORMAT_3, assert_whole, start_at
-from compatibility.test_upgrade import released as released_places
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, describe
-from upkeep_helpers import head_of, recover
+from support.released_stores import FORMAT_3, assert_whole, start_at
+from support.released_stores import released as released_places
+from support.upkeep import head_of, recover
 
 from bucketlog import aio
 from bucketlog.protocol.places import is_end_mark

@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import head_of
+from support.upkeep import head_of
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of

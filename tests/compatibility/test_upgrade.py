@@ -2,21 +2,18 @@
 
 import asyncio
 import io
-import json
 import re
-import shutil
-import tarfile
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 from functools import partial
-from pathlib import Path
 
 import msgspec
 import pytest
 from compatibility.write_places import BACKUP, FIRST, HOME, NEW, SMALL, describe
-from copies import places
-from copies.places import FAR
 from msgspec.structs import replace
-from upkeep_helpers import head_of, recover, until
+from support import places
+from support.places import FAR
+from support.released_stores import FORMAT_3, assert_whole, released, start_at
+from support.upkeep import head_of, recover, until
 from xxhash import xxh3_64_digest
 
 from bucketlog import LeaseHeld, NeedsUpgrade, NotLive, OutcomeUnknown, Unavailable, Unfinished, aio
@@ -31,49 +28,13 @@ from bucketlog.protocol.proposals import Request, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import encode_segment
 from bucketlog_lab.simulation import true_time, virtual
-from bucketlog_lab.simulation.world import World
 
-FORMAT_3 = ["4384079", "186ecad2", "186ecad2-no-wait"]
 in_each_older_format = pytest.mark.parametrize("format", [1, "d2eef10", *FORMAT_3])
-
-
-@asynccontextmanager
-async def released(state="settled", format=1):
-    with World(tuning=SMALL) as world:
-        with tarfile.open(Path(__file__).with_name(f"places-{format}.tar.gz")) as archive:
-            archive.extractall(root := world.folder / "fixture", filter="data")
-        expected = json.loads((root / "expected.json").read_text())
-        world.bucket.is_like_minio = expected.get("is_like_minio", False)
-        await asyncio.sleep(expected["time"] + 5 - world.bucket.time())
-        for path in sorted((root / state).rglob("*")):
-            if path.is_file():
-                place, *key = path.relative_to(root / state).parts
-                world.bucket.place(f"s3://virtual/{place}").write("/".join(key), path.read_bytes())
-        for name in "away", "checkout":
-            shutil.copytree(root / name, world.machine(name).path, dirs_exist_ok=True)
-        yield world, expected["store"]
-
-
-async def start_at(world, name, url):
-    node = world.machine(name).new_node()
-    node.bucket = world.bucket.place(url).client(node.name)
-    if not any(node.machine.path.iterdir()):
-        await node.run(node.join())
-    await node.run(node.open(follow=False))
-    return node
 
 
 def contents(world):
     places = world.bucket.places.values()
     return {(it.url, key): it.read(key) for it in places for key in it.objects if not key.startswith("probe/")}
-
-
-async def assert_whole(db, expected, added=()):
-    """`added` has the messages of the commits that have been made since."""
-    await db.sync()
-    found = await describe(db)
-    assert [message for _, _, message, _ in found["log"][: len(added)]] == list(added)
-    assert found | {"log": found["log"][len(added) :]} == expected
 
 
 class OldHolders:

@@ -5,28 +5,15 @@ from collections import Counter
 from itertools import count
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, lose_spares, records, until
+from copies.backed_up_stores import history, killed_at, varied
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, UNASKED, Scribbler, bulk_import, fill, lose_spares, records
 
 from bucketlog import Conflict, Corrupt, Error, InvalidInput, JoinRefused, LeaseHeld, NotLive, Unavailable
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def varied(db):
-    await fill(db, 30)
-    await db.put("attached", "x" * 5000)
-    await bulk_import(db, {f"i/{n}": n for n in range(70)})
-    await db.jobs.submit("job", id="one")
-    await db.rewind((await db.put("undone", 1)).commit - 1)
-    await db.snapshot()
-    await fill(db, 12, prefix="late")
-
-
-async def history(db):
-    return [(commit.commit, commit.kind, commit.changes) async for commit in db.log()]
 
 
 @pytest.mark.parametrize("url, endpoint", [(BACKUP, None), (HOME, FAR)])
@@ -283,17 +270,6 @@ async def test_of_two_recoveries_to_different_places_at_most_one_opens(delay_s):
         endings = await asyncio.gather(first, recover_to(b, THIRD), return_exceptions=True)
         assert all(isinstance(ending, Error) for ending in endings if isinstance(ending, Exception))
         assert len(open_places(world)) == 1
-
-
-async def killed_at(world, node, work, puts):
-    """Whether it got as far as that PUT, which still lands."""
-    working = node.spawn(work)
-    world.bucket.inject("hang_reply", "PUT", client=node.name, skip=puts)
-    await until(lambda: working.done() or world.bucket.count("PUT", client=node.name) > puts)
-    node.crash()
-    world.bucket.heal()
-    await asyncio.sleep(1)
-    return world.bucket.count("PUT", client=node.name) > puts
 
 
 def test_a_backup_that_is_killed_at_any_step_is_finished_by_the_next():

@@ -1,10 +1,9 @@
 """Commands that make no commit do not pass a `head` that was put back."""
 
 import pytest
-from copies.places import NEW, recover_to
-from copies.test_head_from_before_a_collection import go_on
-from copies.test_rival_rounds import in_step
-from upkeep_helpers import joined_records
+from support.lost_heads import go_on, in_step
+from support.places import NEW, recover_to
+from support.upkeep import joined_records
 
 from bucketlog import Conflict, Error, Unavailable
 from bucketlog_lab.simulation import virtual

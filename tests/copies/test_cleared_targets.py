@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, open_places, start_at
-from copies.test_erasure_after_recovery import erase, holding
-from copies.test_job_output import outputs, run_job
-from maintenance.test_erasure import SECRET
-from upkeep_helpers import ON_REQUEST, fill, records, until
+from support.erasures import SECRET, erase, holding
+from support.job_outputs import outputs, run_job
+from support.places import BACKUP, FAR, HOME, NEW, open_places, start_at
+from support.upkeep import ON_REQUEST, fill, records, until
 
 from bucketlog import Unfinished
 from bucketlog.protocol import names

@@ -4,10 +4,10 @@ from collections import ChainMap
 from contextlib import nullcontext
 
 import pytest
-from lease_stage import take
 from msgspec import json
-from places import FAR, HOME, NEW, contents, recover_to, start_at
-from upkeep_helpers import head_of
+from support.lease_stage import take
+from support.places import FAR, HOME, NEW, contents, recover_to, start_at
+from support.upkeep import head_of
 
 from bucketlog import Conflict, JoinRefused, NotLive, Unavailable
 from bucketlog.protocol.places import forward_in

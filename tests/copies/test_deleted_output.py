@@ -1,9 +1,9 @@
 """A job is deleted while a backup copies its output, which another backup may have copied in whole or in part."""
 
 import pytest
-from copies.places import BACKUP, start_at
-from copies.test_job_output import run_job
-from upkeep_helpers import ON_REQUEST, until
+from support.job_outputs import run_job
+from support.places import BACKUP, start_at
+from support.upkeep import ON_REQUEST, until
 
 from bucketlog.history.outputs import END, chunk_keys, wrap_chunk
 from bucketlog.jobs.output.output import Tail, encode_end, folder_of

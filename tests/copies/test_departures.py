@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
-from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, records, standing_still
+from support.lost_heads import idle
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, records, standing_still
 
 from bucketlog import JoinRefused, LeaseLost, NotLive, Unfinished
 from bucketlog.api.database import checkout_of

@@ -4,10 +4,9 @@ import asyncio
 from random import Random
 
 import pytest
-from copies.places import BACKUP, NEW, recover_to, start_at
-from copies.test_erasure_after_recovery import backed_up, erase, holding
-from maintenance.test_erasure import SECRET
-from upkeep_helpers import ON_REQUEST, fill, records
+from support.erasures import SECRET, backed_up, erase, holding
+from support.places import BACKUP, NEW, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, records
 
 from bucketlog import Error, HistoryGone, Unfinished
 from bucketlog_lab.simulation import virtual

@@ -3,22 +3,15 @@
 import asyncio
 
 import pytest
-from places import NEW, recover_to, start_at
-from spare_helpers import roll_back_unnoticed
-from test_left_out import forked, idle, lose_footprints
-from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
+from copies.unfinished_recoveries import fail_to_recover
+from support.lost_heads import forked, idle, lose_footprints
+from support.places import NEW, recover_to, start_at
+from support.spares import roll_back_unnoticed
+from support.upkeep import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
-from bucketlog import Diverged, HistoryGone, OutcomeUnknown
+from bucketlog import Diverged, HistoryGone
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def fail_to_recover(world, node):
-    await asyncio.sleep(5)
-    world.bucket.inject("internal", "PUT", "head")
-    with pytest.raises(OutcomeUnknown):
-        await recover_to(node, None, timeout=3)
-    world.bucket.heal()
 
 
 @pytest.mark.parametrize("lead, deletes", [(1, False), (1, True), (60, False)])
@@ -187,11 +180,6 @@ async def test_a_delete_that_only_an_earlier_recoverys_snapshot_holds_is_not_und
         world.bucket.delete("head")
         with pytest.raises(Diverged):
             await recover_to(a, None)
-
-
-async def overwrite_often(db):
-    for number in range(10):
-        await db.put("config", number)
 
 
 @pytest.mark.parametrize("is_ahead", [True, False])

@@ -3,10 +3,11 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
-from lease_stage import TTL, checkout_of
 from msgspec import Struct
-from upkeep_helpers import head_of
+from support.lease_stage import TTL, checkout_of
+from support.places import BACKUP, FAR, HOME, NEW, contents, copy_by_hand, recover_to, start_at
+from support.second_names import OWN, THIRD_NAME, alias, takes_writes
+from support.upkeep import head_of
 
 from bucketlog import Conflict, InvalidInput, JoinRefused, NotLive, Unavailable
 from bucketlog.leases.acquire import claim
@@ -15,22 +16,6 @@ from bucketlog.protocol.places import Home
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.request_faults import Fault
 from bucketlog_lab.simulation.world import World
-
-OWN, THIRD_NAME = "virtual", "http://third.example:9000"
-
-
-def alias(world, endpoint=FAR):
-    for url in HOME, NEW:
-        world.bucket.place(url, endpoint).objects = world.bucket.place(url).objects
-
-
-async def takes_writes(world, endpoint, url=HOME):
-    """From a checkout that knows no other endpoint."""
-    node = await start_at(world, f"new{len(world.machines)}", url, endpoint, follow=False)
-    try:
-        return bool(await node.db.put("k", 1))
-    except NotLive:
-        return False
 
 
 @virtual

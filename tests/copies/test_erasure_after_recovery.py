@@ -4,56 +4,22 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
-from copies.test_left_out import idle
-from maintenance.test_erasure import SECRET, holds_secret
-from spare_helpers import roll_back_unnoticed
-from upkeep_helpers import bulk_import, fill, joined_records, records, spares_in, until
+from support.erasures import (
+    SECRET,
+    backed_up,
+    erase,
+    holding,
+    rolled_back_over_an_erasure,
+)
+from support.lost_heads import idle
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, recover_to, start_at
+from support.spares import roll_back_unnoticed
+from support.upkeep import bulk_import, fill, joined_records, records, spares_in, until
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.protocol.places import backup_head
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def erase(db):
-    await db.delete("token")
-    await db.snapshot()
-    await db.gc(keep_history=0)
-
-
-async def backed_up(world):
-    [a] = await idle(world, "a")
-    await a.db.put("token", SECRET)
-    await a.db.put("kept", 1)
-    await a.db.snapshot()
-    await a.run(a.db.backup(BACKUP))
-    return a, world.bucket.place(BACKUP)
-
-
-def holding(place):
-    return [key for key, found in place.objects.items() if holds_secret(found.body)]
-
-
-async def rolled_back_over_an_erasure(world):
-    a, _ = await backed_up(world)
-    earlier = dict(world.bucket.objects)
-    await a.run(erase(a.db))
-    await asyncio.sleep(5)
-    world.bucket.objects = earlier
-    return a
-
-
-async def leave_a_rehearsal_in(world, backup, is_finished):
-    """As releases until 0.4.0 could, by recovering onto it. Gives the rehearsal's folder."""
-    rehearser, drill = await start_at(world, "rehearser", backup.url, follow=False), world.bucket.place(THIRD)
-    folder = f"lineages/{(await recover_to(rehearser, THIRD, force=True)).lineage}/"
-    await (await start_at(world, "rehearser", THIRD, follow=False)).db.put("rehearsed", 1)
-    for key in drill.keys(folder):
-        if is_finished or not ("/segments/" in key or key.endswith("opened")):
-            backup.write(key, drill.read(key))
-    drill.objects.clear()
-    return folder
 
 
 @virtual

@@ -3,12 +3,11 @@
 import asyncio
 
 import pytest
-from maintenance.test_erasure import SECRET, holds_secret
-from places import FAR, open_places, start_at
-from test_erasure_after_recovery import erase, holding
-from test_job_output import outputs, run_job
-from test_left_out import idle
-from upkeep_helpers import fill, head_of, records, standing_still, until
+from support.erasures import SECRET, erase, holding, holds_secret
+from support.job_outputs import outputs, run_job
+from support.lost_heads import idle
+from support.places import FAR, open_places, start_at
+from support.upkeep import fill, head_of, records, standing_still, until
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

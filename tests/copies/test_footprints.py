@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
-from copies.places import HOME, recover_to, start_at
-from copies.test_erasure_after_recovery import backed_up, erase, holding
-from copies.test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, records
+from support.erasures import backed_up, erase, holding
+from support.lost_heads import idle
+from support.places import HOME, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, records
 
 from bucketlog import Diverged
 from bucketlog_lab.simulation import virtual

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import BACKUP, NEW, copy_by_hand, recover_to
-from test_backup import varied
-from upkeep_helpers import ON_REQUEST
+from copies.backed_up_stores import varied
+from support.places import BACKUP, NEW, copy_by_hand, recover_to
+from support.upkeep import ON_REQUEST
 
 from bucketlog import JoinRefused
 from bucketlog_lab.simulation import virtual

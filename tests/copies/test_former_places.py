@@ -4,10 +4,10 @@ import asyncio
 from itertools import pairwise
 
 import pytest
-from copies.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
-from copies.test_left_out import die_before_opening, idle
 from msgspec import json
-from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records
+from support.lost_heads import die_before_opening, idle
+from support.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, head_of, joined_records
 
 from bucketlog import Conflict, Diverged, Error, NotLive
 from bucketlog.places.departures import OLDER_MOVES

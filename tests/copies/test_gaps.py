@@ -4,9 +4,9 @@ import asyncio
 import math
 
 import pytest
-from copies.places import HOME, NEW, copy_by_hand, recover_to, start_at
-from copies.test_left_out import forked, head_lost_after_a_rewound_rival, idle, lose_footprints
-from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
+from support.lost_heads import forked, head_lost_after_a_rewound_rival, idle, lose_footprints
+from support.places import HOME, NEW, copy_by_hand, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Conflict, Diverged, aio
 from bucketlog.local.copy import LocalCopy

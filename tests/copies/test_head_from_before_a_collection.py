@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from copies.places import NEW, recover_to, start_at
-from copies.test_rival_rounds import in_step
-from upkeep_helpers import joined_records
+from support.lost_heads import go_on, in_step, require_no_write_on
+from support.places import NEW, recover_to, start_at
+from support.upkeep import joined_records
 
 from bucketlog import Error, OutcomeUnknown, Unavailable
 from bucketlog.bucket.interface import WHATEVER
@@ -20,12 +20,6 @@ def world(request):
     with World() as world:
         world.bucket.is_like_minio = request.param == "like MinIO"
         yield world
-
-
-async def go_on(node):
-    await node.db.put("owner", "first")
-    await node.db.put("later", 1)
-    await node.db.snapshot()
 
 
 @pytest.mark.parametrize("anchor", ["sound", "missed once", "unreadable", "silent", "damaged", "deleted"])
@@ -97,12 +91,6 @@ async def test_the_anchor_of_a_rehearsal_stops_no_store_that_moves_to_its_place(
         place.delete(key)
     await owner.db.move(NEW)
     assert await owner.db.put("k", 1)
-
-
-async def require_no_write_on(world, head, node):
-    world.bucket.write("head", head)
-    with pytest.raises((OutcomeUnknown, Unavailable), match="recover"):
-        await node.db.put("owner", "second", if_absent=True)
 
 
 @virtual

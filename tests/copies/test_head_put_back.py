@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from copies.places import HOME, NEW, THIRD, open_places, recover_to, start_at
-from copies.test_left_out import idle
-from upkeep_helpers import records
+from support.lost_heads import idle
+from support.places import HOME, NEW, THIRD, open_places, recover_to, start_at
+from support.upkeep import records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names

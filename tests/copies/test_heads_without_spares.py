@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from copies.places import HOME, NEW, recover_to
-from copies.test_head_from_before_a_collection import go_on, require_no_write_on
-from copies.test_rival_rounds import in_step
-from spare_helpers import older_put, older_store
-from upkeep_helpers import ON_REQUEST, fill, joined_records
+from support.lost_heads import go_on, in_step, require_no_write_on
+from support.places import HOME, NEW, recover_to
+from support.spares import older_put, older_store
+from support.upkeep import ON_REQUEST, fill, joined_records
 
 from bucketlog import Conflict, Diverged, JoinRefused, NeedsUpgrade, OutcomeUnknown, Unavailable
 from bucketlog.protocol import names

@@ -4,14 +4,14 @@ import asyncio
 from contextlib import nullcontext
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
-from copies.test_rival_rounds import in_step
-from spare_helpers import older_put, older_store
-from upkeep_helpers import joined_records, records
+from copies.unfinished_recoveries import kill_after_its_swap
+from support.lost_heads import in_step
+from support.places import HOME, NEW, recover_to, start_at
+from support.spares import older_put, older_store
+from support.upkeep import joined_records, records
 
 from bucketlog import Conflict, Error, OutcomeUnknown, Unavailable
 from bucketlog.protocol import encoding
-from bucketlog.protocol.encoding import Kind, kind_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
@@ -39,15 +39,6 @@ async def save_under_a_held_swap(world, to=None, **options):
     await saver.db.put("saved", 1)
     world.bucket.delete("head")
     return saver, operator, recovering, swap
-
-
-async def kill_after_its_swap(world, operator, recovering, swap):
-    world.bucket.on_write = lambda key, _: key == "head" and operator.machine.reboot()
-    world.bucket.heal(swap)
-    await asyncio.sleep(1)
-    world.bucket.on_write = None
-    recovering.cancel()
-    assert kind_of(world.bucket.read("head")) == Kind.FRONT
 
 
 @pytest.mark.parametrize(("can_mark", "without"), [(True, []), (False, []), (False, [f"{HOME}/lineages/"])])

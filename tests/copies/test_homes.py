@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from places import FAR, HOME, NEW, THIRD, contents, copy_by_hand, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, UNASKED, bulk_import, fill, records, recover
+from support.places import FAR, HOME, NEW, THIRD, contents, copy_by_hand, recover_to, start_at
+from support.upkeep import ON_REQUEST, UNASKED, bulk_import, fill, records, recover
 
 from bucketlog import Conflict, NotLive
 from bucketlog_lab.simulation import virtual

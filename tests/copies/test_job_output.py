@@ -3,34 +3,17 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
-from copies.test_left_out import lose_footprints
-from upkeep_helpers import ON_REQUEST, until
+from support.job_outputs import TEXT, outputs, run_job
+from support.lost_heads import lose_footprints
+from support.places import BACKUP, FAR, HOME, NEW, contents, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, until
 
-from bucketlog import Diverged, InvalidInput, JobDefinition, JoinRefused, Unavailable, Unfinished
+from bucketlog import Diverged, InvalidInput, JoinRefused, Unavailable, Unfinished
 from bucketlog.bucket.interface import Page
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog.jobs.output.output import folder_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-TEXT = "said" * 100
-
-
-async def failing(job):
-    raise RuntimeError(TEXT)
-
-
-async def run_job(world, id):
-    """On a machine of its own, since a runner keeps a copy."""
-    db = (await world.start("runner")).db
-    await db.jobs.submit("job", id=id)
-    await db.work({"job": JobDefinition(function=failing, share_output=True, attempts=1)}, ttl=3, until_idle=True)
-    await db.close()
-
-
-def outputs(place):
-    return {key: body for key, body in contents(place).items() if key.startswith("output/")}
 
 
 @pytest.mark.parametrize("source", ["backup", "backup on another server", "store that lost its head"])

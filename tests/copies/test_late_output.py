@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, NEW, open_places, recover_to
-from copies.test_job_output import failing, outputs
-from upkeep_helpers import ON_REQUEST
+from support.job_outputs import failing, outputs
+from support.places import BACKUP, NEW, open_places, recover_to
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Corrupt, JobDefinition, Unavailable
 from bucketlog.history.outputs import wrap_chunk

@@ -4,30 +4,16 @@ import asyncio
 from contextlib import nullcontext, suppress
 
 import pytest
-from copies.places import FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_left_out import idle
-from maintenance.test_erasure import SECRET
-from upkeep_helpers import ON_REQUEST, fill, records
+from support.late_spares import lose_head_during_a_write, rot_the_last_spare
+from support.lost_heads import idle
+from support.places import FAR, HOME, NEW, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, records
 
 from bucketlog import Conflict, Error, JoinRefused, NotLive, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 MARKS = [f"{url}/lineages/" for url in (HOME, NEW)]
-
-
-async def lose_head_during_a_write(world, fault="hold", after_s=3):
-    """Gives the checkouts, the write and the fault that holds its spare."""
-    a, b = await idle(world, "a", "b")
-    await a.db.put("first", 1)
-    await b.db.sync()
-    await asyncio.sleep(1)
-    spare = world.bucket.inject(fault, "PUT", "lineages/", client="a", when=lambda key: "/segments/" in key)
-    writing = a.spawn(a.db.put("late", SECRET))
-    await spare.reached()
-    await asyncio.sleep(after_s)
-    world.bucket.delete("head")
-    return a, b, writing, spare
 
 
 @pytest.mark.parametrize("discard", [False, True])
@@ -65,21 +51,6 @@ async def test_a_write_whose_spare_comes_just_before_the_recoverys_head_is_not_c
         await recovering
         with pytest.raises(OutcomeUnknown):
             await writing
-
-
-async def rot_the_last_spare(world):
-    """As MinIO treats an object whose metadata is damaged. Gives the checkout that lacks its round, and the other."""
-    world.bucket.is_like_minio = world.bucket.place(NEW).is_like_minio = True
-    a, b = await idle(world, "a", "b")
-    await a.db.put("first", 1)
-    await b.db.sync()
-    before = set(world.bucket.objects)
-    await a.db.put("last", 2)
-    [spare] = (key for key in set(world.bucket.objects) - before if "/segments/" in key)
-    world.bucket.delete(spare)
-    for method in "GET", "PUT", "DELETE":
-        world.bucket.inject("internal", method, spare)
-    return b, a
 
 
 @pytest.mark.parametrize("to", [None, NEW])

@@ -4,8 +4,16 @@ import asyncio
 import random
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
-from upkeep_helpers import (
+from support.lost_heads import (
+    die_before_opening,
+    forked,
+    head_lost_after_a_rewound_rival,
+    idle,
+    lose_footprints,
+    rewound_rival,
+)
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, contents, recover_to, start_at
+from support.upkeep import (
     ON_REQUEST,
     bulk_import,
     fill,
@@ -21,38 +29,6 @@ from bucketlog import Conflict, Diverged, Error, JoinRefused, Unavailable, aio
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-def lose_footprints(node):
-    """So that it can prove no more than a checkout that joined lately."""
-    node.db._checkout.local.compact()
-    (node.machine.path / ".bucketlog/footprints").unlink()
-
-
-async def idle(world, *machines):
-    return [await world.start(name, follow=False) for name in machines]
-
-
-async def forked(world, ours, theirs):
-    """`a` has written before a rollback, and `b` after it."""
-    a, b = await idle(world, "a", "b")
-    await a.db.put("shared", 1)
-    earlier = dict(world.bucket.objects)
-    await fill(a.db, ours, prefix="ours")
-    await lose_spares(world)
-    world.bucket.objects = earlier
-    await asyncio.sleep(2)
-    await fill(b.db, theirs, prefix="theirs")
-    return a, b
-
-
-async def die_before_opening(world, node, target, **options):
-    place = world.bucket.place(target)
-    place.may_write = lambda _, key: key != "head" or place.read("head") is None
-    with pytest.raises(Error):
-        await recover_to(node, target, timeout=2, **options)
-    place.may_write = None
-    assert not open_places(world)
 
 
 @pytest.mark.parametrize("ours, theirs", [(1, 1), (3, 30), (60, 12)])
@@ -554,24 +530,6 @@ async def test_a_backup_of_another_history_is_left_as_it_is():
         assert contents(world.bucket.place(BACKUP)) == before
 
 
-async def rewound_rival(world, writer, base):
-    """After a rollback to `base`, a new checkout writes, collects, and then rewinds."""
-    await writer.db.close()
-    await lose_spares(world)
-    world.bucket.objects = dict(base)
-    [b] = await idle(world, "b")
-    for n in range(8):
-        await b.db.put("theirs", n)
-    await b.db.snapshot()
-    await asyncio.sleep(3)
-    await b.db.gc(keep_history=1)
-    kept = await b.db.put("theirs", "kept")
-    await b.db.put("theirs", "undone")
-    await b.db.rewind(kept.commit)
-    await b.db.put("theirs", "last")
-    await b.db.close()
-
-
 @pytest.mark.parametrize("target", [None, NEW])
 @virtual
 async def test_a_checkout_behind_a_head_that_was_put_back_leaps_to_no_rival_history(target):
@@ -588,17 +546,6 @@ async def test_a_checkout_behind_a_head_that_was_put_back_leaps_to_no_rival_hist
         world.bucket.write("head", head)
         with pytest.raises(Diverged, match="--discard"):
             await recover_to(sleeper, target)
-
-
-async def head_lost_after_a_rewound_rival(world):
-    """Gives a checkout that holds a write which the rollback took."""
-    [a] = await idle(world, "a")
-    await a.db.put("shared", 1)
-    base = dict(world.bucket.objects)
-    await a.db.put("order", 1)
-    await rewound_rival(world, a, base)
-    world.bucket.delete("head")
-    return a
 
 
 @pytest.mark.parametrize("loses_spares", [False, True])

@@ -5,10 +5,10 @@ import json
 from random import Random
 
 import pytest
-from checkout.test_own_writes import put_as_the_disk_fills
-from places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
-from test_backup import history, killed_at, varied
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records, records, until
+from copies.backed_up_stores import history, killed_at, varied
+from support.full_disk import put_as_the_disk_fills
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, bulk_import, fill, joined_records, records, until
 
 from bucketlog import Conflict, JoinRefused, LeaseHeld, LeaseLost, NotLive, Unavailable, Unfinished
 from bucketlog.api.database import checkout_of

@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, NEW, THIRD, contents, open_places, recover_to, start_at
-from copies.test_earlier_recoveries import overwrite_often
-from copies.test_left_out import idle, lose_footprints
-from upkeep_helpers import ON_REQUEST, fill, kept_records, records
+from copies.unfinished_recoveries import overwrite_often
+from support.lost_heads import idle, lose_footprints
+from support.places import BACKUP, NEW, THIRD, contents, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, kept_records, records
 
 from bucketlog import Conflict, Diverged, NotLive
 from bucketlog_lab.simulation import virtual

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from copies.places import recover_to
-from upkeep_helpers import ON_REQUEST, fill, lose_spares, records
+from support.places import recover_to
+from support.upkeep import ON_REQUEST, fill, lose_spares, records
 
 from bucketlog import Diverged
 from bucketlog_lab.simulation import virtual

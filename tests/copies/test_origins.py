@@ -5,10 +5,10 @@ import os
 from random import Random
 
 import pytest
-from places import NEW, recover_to, start_at
-from test_earlier_recoveries import fail_to_recover
-from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
+from copies.unfinished_recoveries import fail_to_recover
+from support.lost_heads import idle
+from support.places import NEW, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, joined_records, kept_records, lose_spares, records
 
 from bucketlog import Diverged
 from bucketlog.protocol import names

@@ -3,14 +3,19 @@
 from contextlib import suppress
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
-from copies.test_endpoints import OWN, THIRD_NAME, alias, takes_writes
-from msgspec import json
-from upkeep_helpers import ON_REQUEST
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, copy_by_hand, open_places, recover_to, start_at
+from support.second_names import (
+    OWN,
+    THIRD_NAME,
+    alias,
+    closed_checkout,
+    noting_as_0_3_0,
+    renamed_after_a_move,
+    takes_writes,
+)
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Conflict, Diverged, NotLive
-from bucketlog.protocol.places import HOME_KEY
-from bucketlog.protocol.records import Writes
 from bucketlog.recovery import noted_home
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
@@ -26,11 +31,6 @@ def roll_back(place, objects):
     """Under all of its names."""
     place.objects.clear()
     place.objects.update(objects)
-
-
-async def closed_checkout(world, endpoint=None):
-    await (node := await start_at(world, "op", HOME, endpoint, follow=False)).db.close()
-    return node
 
 
 @virtual
@@ -158,23 +158,6 @@ async def test_another_servers_endpoints_are_not_taken_for_the_remembered_ones(w
     assert await takes_writes(world, FAR, NEW)
 
 
-async def renamed_after_a_move(world, loses_head=True):
-    """Gives a checkout from before both."""
-    world.bucket.endpoint = THIRD_NAME  # one that can be removed
-    world.bucket.places = {(THIRD_NAME, HOME): world.bucket}
-    a = await world.start("a", follow=False)
-    alias(world)
-    op = await closed_checkout(world)
-    await a.run(a.db.move(NEW))
-    await a.db.endpoints(add=[FAR])
-    await (b := await start_at(world, "b", NEW, FAR, follow=False)).db.endpoints(remove=[THIRD_NAME])
-    world.bucket.place(NEW, other := "http://other.example").objects = world.bucket.place(NEW).objects
-    await b.db.endpoints(add=[other])
-    if loses_head:
-        world.bucket.place(NEW).delete("head")
-    return op
-
-
 @virtual
 async def test_a_renaming_of_the_server_since_a_move_is_kept(world):
     op = await renamed_after_a_move(world)
@@ -193,7 +176,3 @@ async def test_the_upgrade_notes_the_names_that_an_older_releases_renaming_remov
     world.bucket.place(NEW).delete("head")
     with pytest.raises(NotLive, match="is not among the store's endpoints"):
         await recover_to(op, NEW)
-
-
-def noting_as_0_3_0(state, before, home):
-    return Writes([HOME_KEY], [json.encode(home)])

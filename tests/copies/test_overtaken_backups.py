@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import NEW, contents, recover_to
-from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, head_of
+from support.lost_heads import idle
+from support.places import NEW, contents, recover_to
+from support.upkeep import ON_REQUEST, head_of
 
 from bucketlog import JoinRefused
 from bucketlog.protocol import names

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from copies.places import HOME, NEW, open_places
-from copies.test_left_out import idle
+from support.lost_heads import idle
+from support.places import HOME, NEW, open_places
 
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import NEW, recover_to
-from test_left_out import idle, lose_footprints
-from upkeep_helpers import ON_REQUEST
+from support.lost_heads import idle, lose_footprints
+from support.places import NEW, recover_to
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Diverged
 from bucketlog_lab.simulation import virtual

@@ -4,10 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
-from copies.test_rival_rounds import in_step
-from spare_helpers import older_put, older_store
-from upkeep_helpers import fill, records
+from support.lost_heads import in_step
+from support.places import HOME, NEW, recover_to, start_at
+from support.spares import older_put, older_store
+from support.upkeep import fill, records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.copies.closing import take_a_turn

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from copies.places import NEW, open_places, recover_to, start_at
-from copies.test_left_out import idle
+from support.lost_heads import idle
+from support.places import NEW, open_places, recover_to, start_at
 
 from bucketlog import Conflict
 from bucketlog_lab.simulation import virtual

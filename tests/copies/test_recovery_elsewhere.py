@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
-from test_backup import history, varied
-from upkeep_helpers import ON_REQUEST, fill, records, until
+from copies.backed_up_stores import history, varied
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, records, until
 
 from bucketlog import Conflict, JoinRefused, NotLive, Unfinished
 from bucketlog_lab.simulation import virtual

@@ -4,11 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
-from copies.test_late_spares import lose_head_during_a_write
-from copies.test_left_out import idle
-from copies.test_rival_rounds import in_step
-from upkeep_helpers import ON_REQUEST, head_of, joined_records, records
+from support.late_spares import lose_head_during_a_write
+from support.lost_heads import idle, in_step
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, head_of, joined_records, records
 
 from bucketlog import Conflict, Diverged, Error, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.bucket.interface import WHATEVER

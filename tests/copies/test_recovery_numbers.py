@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST, joined_records, recover
+from support.upkeep import ON_REQUEST, joined_records, recover
 
 from bucketlog import Conflict, Diverged, HistoryGone, InvalidInput
 from bucketlog.recovery import plan

@@ -1,9 +1,9 @@
 """Where a recovery looks, and what looking may change."""
 
 import pytest
-from places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
-from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, joined_records, kept_records, records
+from support.lost_heads import idle
+from support.places import BACKUP, HOME, NEW, THIRD, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill, joined_records, kept_records, records
 
 from bucketlog import Conflict, JoinRefused, NotLive, OutcomeUnknown, Unavailable
 from bucketlog_lab.simulation import virtual

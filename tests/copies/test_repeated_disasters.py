@@ -9,9 +9,9 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from places import BACKUP, open_places
-from test_chained_disasters import Story
-from upkeep_helpers import ON_REQUEST, fill, kept_records, records, recover
+from copies.disaster_story import Story
+from support.places import BACKUP, open_places
+from support.upkeep import ON_REQUEST, fill, kept_records, records, recover
 
 from bucketlog import Conflict, Diverged, Error, HistoryGone, Unavailable
 from bucketlog.local.folder import kept_copies

@@ -8,8 +8,8 @@ from itertools import count
 
 import pytest
 from msgspec.structs import replace
-from places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, records, until
+from support.places import BACKUP, FAR, HOME, NEW, THIRD, contents, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, records, until
 
 from bucketlog import DiskError, Error, InvalidInput, LeaseLost, NotLive, aio
 from bucketlog_lab.simulation import virtual

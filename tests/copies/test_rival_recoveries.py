@@ -4,10 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import HOME, NEW, open_places, recover_to
-from copies.test_held_recoveries import kill_after_its_swap
-from copies.test_left_out import idle
-from upkeep_helpers import head_of, joined_records
+from copies.unfinished_recoveries import kill_after_its_swap
+from support.lost_heads import idle
+from support.places import HOME, NEW, open_places, recover_to
+from support.upkeep import head_of, joined_records
 
 from bucketlog import Unavailable
 from bucketlog.protocol import names

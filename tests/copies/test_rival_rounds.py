@@ -4,9 +4,9 @@ import asyncio
 from unittest import mock
 
 import pytest
-from copies.places import FAR, HOME, recover_to, start_at
-from copies.test_left_out import idle
-from upkeep_helpers import head_of, joined_records
+from support.lost_heads import idle, in_step
+from support.places import FAR, HOME, recover_to, start_at
+from support.upkeep import head_of, joined_records
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.protocol.head import CombinerInfo
@@ -22,15 +22,6 @@ def world():
     with World() as world:
         world.bucket.is_like_minio = True
         yield world
-
-
-async def in_step(world, *names):
-    """Gives their checkouts, and the `head` that they have all read."""
-    nodes = await idle(world, *names)
-    await nodes[0].db.put("first", 1)
-    for node in nodes:
-        await node.db.sync()
-    return nodes, world.bucket.read("head")
 
 
 @virtual

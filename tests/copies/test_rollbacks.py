@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from test_left_out import idle
-from upkeep_helpers import Scribbler, joined_records, records, recover
+from support.lost_heads import idle
+from support.upkeep import Scribbler, joined_records, records, recover
 
 from bucketlog import Diverged, Error
 from bucketlog_lab.simulation import virtual

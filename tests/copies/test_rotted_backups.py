@@ -1,9 +1,9 @@
 """If an object's metadata has rotted, MinIO answers 500 to every read of it, and to every write with a condition."""
 
 import pytest
-from copies.places import BACKUP, start_at
-from copies.test_job_output import run_job
-from upkeep_helpers import ON_REQUEST
+from support.job_outputs import run_job
+from support.places import BACKUP, start_at
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Unavailable
 from bucketlog.bucket.interface import WHATEVER

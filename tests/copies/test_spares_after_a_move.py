@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import NEW, recover_to, start_at
-from test_left_out import idle
-from upkeep_helpers import fill, records
+from support.lost_heads import idle
+from support.places import NEW, recover_to, start_at
+from support.upkeep import fill, records
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

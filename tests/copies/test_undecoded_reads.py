@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from places import HOME, NEW, contents
-from test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill
+from support.lost_heads import idle
+from support.places import HOME, NEW, contents
+from support.upkeep import ON_REQUEST, fill
 
 from bucketlog import JoinRefused, Unfinished
 from bucketlog.copies.backup import Copier

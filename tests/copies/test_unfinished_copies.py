@@ -1,10 +1,9 @@
 """What an interrupted command left at a place, and no pruning reaches, must not keep an erased value unnoticed."""
 
 import pytest
-from copies.test_erasure_after_recovery import backed_up, erase, holding, leave_a_rehearsal_in
-from maintenance.test_erasure import SECRET
-from places import BACKUP, HOME, NEW, contents, open_places, recover_to, start_at
-from test_left_out import idle
+from support.erasures import SECRET, backed_up, erase, holding, leave_a_rehearsal_in
+from support.lost_heads import idle
+from support.places import BACKUP, HOME, NEW, contents, open_places, recover_to, start_at
 
 from bucketlog import Conflict, JoinRefused, Unavailable, Unfinished
 from bucketlog.protocol.places import backup_head

@@ -1,16 +1,15 @@
 """MinIO answers 503 for ever for an object that has rotted. One that holds no record must not block the records."""
 
 import pytest
-from places import BACKUP, HOME, NEW, recover_to, start_at
-from test_left_out import idle
-from upkeep_helpers import joined_records, records
+from support.job_outputs import OUTPUT
+from support.lost_heads import idle
+from support.places import BACKUP, HOME, NEW, recover_to, start_at
+from support.upkeep import joined_records, records
 
 from bucketlog import Unavailable
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-OUTPUT = f"output/{'0' * 32}/{10**14}/end"
 
 
 async def store_with_rotted(world, key):

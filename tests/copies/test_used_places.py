@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from copies.places import BACKUP, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
-from copies.test_erasure_after_recovery import backed_up, erase, holding
-from copies.test_left_out import die_before_opening, idle
-from maintenance.test_erasure import SECRET
-from upkeep_helpers import kept_records, records
+from support.erasures import SECRET, backed_up, erase, holding
+from support.lost_heads import die_before_opening, idle
+from support.places import BACKUP, HOME, NEW, THIRD, contents, copy_by_hand, open_places, recover_to, start_at
+from support.upkeep import kept_records, records
 
 from bucketlog import Conflict, JoinRefused, NotLive, Unfinished
 from bucketlog.protocol.places import backup_head

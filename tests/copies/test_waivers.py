@@ -1,10 +1,10 @@
 """No option of a recovery, and no yes, agrees to more than it names."""
 
 import pytest
-from places import FAR, HOME, NEW, open_places, recover_to, start_at
-from test_left_out import die_before_opening, forked, idle
-from test_unreadable_objects import OUTPUT
-from upkeep_helpers import ON_REQUEST, joined_records, kept_records
+from support.job_outputs import OUTPUT
+from support.lost_heads import die_before_opening, forked, idle
+from support.places import FAR, HOME, NEW, open_places, recover_to, start_at
+from support.upkeep import ON_REQUEST, joined_records, kept_records
 
 from bucketlog import Conflict, InvalidInput, JoinRefused, NotLive, Unavailable
 from bucketlog.protocol import names

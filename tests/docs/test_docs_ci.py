@@ -8,8 +8,8 @@ import uuid
 from contextlib import ExitStack
 from pathlib import Path
 
-from manual import blocks_of
-from waiting import until
+from support.manual import blocks_of
+from support.waiting import until
 
 import bucketlog
 

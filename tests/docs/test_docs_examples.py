@@ -10,7 +10,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from manual import ROOT, blocks_of, text_of
+from support.manual import ROOT, blocks_of, text_of
 
 import bucketlog
 from bucketlog_lab.store import Fault

@@ -3,8 +3,8 @@ import io
 import json
 
 import pytest
-from format_reader import read_store
 from msgspec.structs import replace
+from support.format_reader import read_store
 
 from bucketlog import aio
 from bucketlog.tuning import Tuning

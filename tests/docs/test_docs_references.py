@@ -4,7 +4,7 @@ import inspect
 import re
 
 import pytest
-from manual import LAB_PAGES, PAGES, ROOT, prose_of, text_of
+from support.manual import LAB_PAGES, PAGES, ROOT, prose_of, text_of
 
 import bucketlog
 from bucketlog import aio

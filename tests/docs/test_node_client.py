@@ -11,7 +11,7 @@ from importlib.metadata import version
 from pathlib import Path
 
 import pytest
-from manual import ROOT, blocks_of
+from support.manual import ROOT, blocks_of
 
 import bucketlog
 from bucketlog.cli.rpc.methods import METHODS

@@ -6,9 +6,18 @@ import json
 from pathlib import Path
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
-from files.stage import OTHER, SECRET, TUNING, erase, fetched, holds_secret, put
-from upkeep_helpers import fill, recover, standing_still
+from support.file_stage import (
+    OTHER,
+    SECRET,
+    TUNING,
+    erase,
+    fetched,
+    holds_secret,
+    put,
+    recover_from_before_a_collection,
+)
+from support.places import BACKUP, FAR, HOME, NEW, recover_to, start_at
+from support.upkeep import fill, recover, standing_still
 
 from bucketlog import Conflict, Unavailable, Unfinished
 from bucketlog.protocol.names import FILES
@@ -128,23 +137,6 @@ async def test_a_recovery_names_the_files_that_a_rollback_took_and_deletes_those
         assert await fetched(db, "kept") == OTHER
         with pytest.raises(Unavailable, match="not found"):
             await fetched(db, "new")
-
-
-async def recover_from_before_a_collection(world, hold):
-    """The checkout is from before a file's deletion, and the bucket is rolled back under a paused collector."""
-    a, b = await world.start("a", follow=False), await world.start("b", follow=False)
-    await put(a.db, "f", SECRET)
-    before = dict(world.bucket.objects)
-    await a.db.put("k", 1)
-    await b.db.delete("f")
-    collecting = b.spawn(erase(b.db))
-    await hold.reached()
-    with standing_still(b):
-        world.bucket.objects = before
-        await recover(a, discard=True)
-    hold.release()
-    await asyncio.gather(collecting, return_exceptions=True)
-    return await fetched((await world.start("c")).db, "f")
 
 
 @virtual

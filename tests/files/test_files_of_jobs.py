@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from files.stage import SECRET, TUNING, erase, fetched, on_disk
-from upkeep_helpers import fill, standing_still
+from support.file_stage import SECRET, TUNING, erase, fetched, on_disk
+from support.upkeep import fill, standing_still
 
 from bucketlog import Frozen, JobDefinition
 from bucketlog.protocol.names import FILES

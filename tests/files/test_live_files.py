@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from files.stage import OTHER, SECRET, TUNING, erase, fetched, holds_secret, on_disk, put
 from msgspec.structs import replace
-from upkeep_helpers import at_amazon, bulk_import, fill, head_of, standing_still
+from support.file_stage import OTHER, SECRET, TUNING, erase, fetched, holds_secret, on_disk, put
+from support.upkeep import at_amazon, bulk_import, fill, head_of, standing_still
 
 from bucketlog import Conflict, HistoryGone, InvalidInput, Unavailable, Unfinished
 from bucketlog.protocol.names import FILES, LINEAGES

@@ -6,9 +6,9 @@ import io
 import json
 
 import pytest
-from files.stage import OTHER, SECRET, TUNING, erase, fetched, on_disk, put
 from msgspec.structs import replace
-from upkeep_helpers import fill
+from support.file_stage import OTHER, SECRET, TUNING, erase, fetched, on_disk, put
+from support.upkeep import fill
 
 from bucketlog import Conflict, Corrupt, Error, InvalidInput, LeaseLost, Unavailable
 from bucketlog.protocol.names import FILES

@@ -7,9 +7,9 @@ from datetime import UTC, datetime
 from random import Random
 
 import pytest
+from history.varied_history import varied_history
 from msgspec.structs import replace
-from test_history import varied_history
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of
+from support.upkeep import ON_REQUEST, bulk_import, fill, head_of
 
 import bucketlog
 from bucketlog import HistoryGone, InvalidInput

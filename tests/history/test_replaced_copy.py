@@ -4,7 +4,7 @@ import asyncio
 import shutil
 
 import pytest
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 import bucketlog
 from bucketlog import Corrupt, Diverged

@@ -4,8 +4,8 @@ import asyncio
 from random import Random
 
 import pytest
-from noted import noted_on
-from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, joined_records, records
+from support.noted import noted_on
+from support.upkeep import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, joined_records, records
 
 from bucketlog import Conflict, HistoryGone, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.history import differences, revert

@@ -6,7 +6,7 @@ from itertools import count
 from random import Random
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, records
+from support.upkeep import ON_REQUEST, bulk_import, records
 
 from bucketlog import Conflict, HistoryGone, InvalidInput, Unavailable, Unfinished
 from bucketlog.history import revert_many

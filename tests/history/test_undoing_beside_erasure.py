@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 from bucketlog import HistoryGone
 from bucketlog.maintenance.collection import _Collector

@@ -1,6 +1,6 @@
 import pytest
-from job_world import Starts
-from schedule_world import ScheduleWorld
+from support.job_world import Starts
+from support.schedule_world import ScheduleWorld
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
-from job_world import outcomes, until
+from support.job_world import outcomes, until
 
 from bucketlog import InvalidInput, JobDefinition, WorkControl
 from bucketlog.api.database import checkout_of

@@ -4,7 +4,7 @@ import asyncio
 from random import Random
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 from bucketlog import DiskError, JobDefinition
 from bucketlog.api.database import checkout_of

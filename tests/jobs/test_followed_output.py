@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import start_runner
+from support.job_world import start_runner
 
 from bucketlog import JobDefinition, Unavailable
 from bucketlog_lab.simulation import virtual

@@ -4,7 +4,7 @@ import asyncio
 import gc
 
 import pytest
-from job_world import Starts, outcomes, start_runner, until
+from support.job_world import Starts, outcomes, start_runner, until
 
 from bucketlog.jobs.ledger import keys
 from bucketlog.jobs.runner.attempt import LiveAttempt

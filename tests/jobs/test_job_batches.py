@@ -1,8 +1,8 @@
 """A change to more jobs than one commit can hold."""
 
 import pytest
-from noted import noted_on
-from upkeep_helpers import cut_off_after_a_swap
+from support.noted import noted_on
+from support.upkeep import cut_off_after_a_swap
 
 from bucketlog import DiskError, Diverged, NotLive, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.api.database import checkout_of

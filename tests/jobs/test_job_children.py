@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog import environment

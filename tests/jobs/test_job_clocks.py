@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
-from job_world import apply_and_start, start_runner, until
 from msgspec.structs import replace
-from schedule_world import ScheduleWorld
-from upkeep_helpers import at_amazon
+from support.job_world import apply_and_start, start_runner, until
+from support.schedule_world import ScheduleWorld
+from support.upkeep import at_amazon
 
 from bucketlog import JobDefinition, Unavailable
 from bucketlog.bucket.timekeeping import SURE_SHARE

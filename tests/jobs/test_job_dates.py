@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import apply_and_start, start_runner
+from support.job_world import apply_and_start, start_runner
 
 from bucketlog_lab.simulation import virtual
 

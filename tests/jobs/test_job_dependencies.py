@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import end_as_old_runner, holds_left, start_runner, until
+from support.job_world import end_as_old_runner, holds_left, start_runner, until
 
 from bucketlog import Conflict, InvalidInput
 from bucketlog.api.database import checkout_of

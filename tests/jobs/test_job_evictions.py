@@ -2,8 +2,8 @@
 
 import asyncio
 
-from job_world import start_runner, until
-from lease_stage import checkout_of
+from support.job_world import start_runner, until
+from support.lease_stage import checkout_of
 
 from bucketlog.leases.grants import recovery_writes
 from bucketlog.protocol.proposals import Request

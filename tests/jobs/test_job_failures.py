@@ -5,7 +5,7 @@ from contextlib import suppress
 from decimal import Decimal
 
 import pytest
-from job_world import Starts, outcomes, start_runner, until
+from support.job_world import Starts, outcomes, start_runner, until
 
 from bucketlog import Conflict, DiskError, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of

@@ -5,7 +5,7 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 from bucketlog import LeaseLost, OutcomeUnknown, aio
 from bucketlog.api.database import checkout_of

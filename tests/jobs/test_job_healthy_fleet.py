@@ -2,7 +2,7 @@
 
 import asyncio
 
-from job_world import start_runner, until
+from support.job_world import start_runner, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.ledger.stragglers import StragglerMark

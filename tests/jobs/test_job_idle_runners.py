@@ -4,7 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
-from job_world import start_runner, until
+from support.job_world import start_runner, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.runner.runner import Runner

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 from bucketlog import Conflict, InvalidInput
 from bucketlog.jobs.definitions import JobDefinition

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import Starts, apply_and_start, start_runner, until
+from support.job_world import Starts, apply_and_start, start_runner, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.checkout.contention import TICKETS, PlaceInQueue

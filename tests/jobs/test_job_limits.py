@@ -6,9 +6,9 @@ from functools import partial
 from itertools import pairwise
 
 import pytest
-from job_world import apply_and_start, end_as_old_runner, holds_left, start_runner, until
-from noted import noted_on
-from upkeep_helpers import cut_off_after_a_swap
+from support.job_world import apply_and_start, end_as_old_runner, holds_left, start_runner, until
+from support.noted import noted_on
+from support.upkeep import cut_off_after_a_swap
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of

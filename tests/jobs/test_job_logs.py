@@ -1,6 +1,6 @@
 import asyncio
 
-from job_world import start_runner, until
+from support.job_world import start_runner, until
 
 from bucketlog.history.outputs import wrap_chunk
 from bucketlog.jobs.definitions import JobDefinition

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import msgspec
 import pytest
-from upkeep_helpers import ages_at
+from support.upkeep import ages_at
 
 from bucketlog import Conflict
 from bucketlog.jobs.ledger import holds, hooks, keys, ledger, limits, manage, pruning, submit

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of

@@ -5,8 +5,9 @@ from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 import pytest
-from job_world import outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
-from upkeep_helpers import recover
+from jobs.running_job import TTL, Steps, fail_for, one_running_job
+from support.job_world import outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
+from support.upkeep import recover
 
 from bucketlog import Error, JobDefinition, LeaseLost
 from bucketlog.api.database import checkout_of
@@ -17,43 +18,12 @@ from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
 
-TTL = 10
 FINISH_WAIT_S = 10 * 30  # for which a finished job waits for its runner, at the default TTL
-
-
-class Steps(list):
-    """A job that acts once a second, and notes (attempt, time)."""
-
-    async def run(self, job):
-        for _ in range(job.args):
-            self.append((job.attempt, true_time()))
-            await asyncio.sleep(1)
-        return {"add": {"total": 1}}
-
-    def definition(self, **settings):
-        return {"job": JobDefinition(function=self.run, **settings)}
-
-    def times(self, attempt):
-        return [at for number, at in self if number == attempt]
 
 
 @pytest.fixture
 def steps():
     return Steps()
-
-
-async def one_running_job(world, steps, count=40, **settings):
-    db = (await world.start("director", max_staleness=0)).db
-    await db.jobs.submit("job", "one", count)
-    holder = await start_runner(world, "holder", steps.definition(**settings), ttl=TTL)
-    await until(lambda: steps)
-    return db, holder
-
-
-async def fail_for(world, seconds, kind="outage", method=None):
-    fault = world.bucket.inject(kind, method)
-    await asyncio.sleep(seconds)
-    world.bucket.heal(fault)
 
 
 async def cut_off_until_noticed(world, db):

@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from job_world import apply_and_start, holds_left, start_runner, until
+from support.job_world import apply_and_start, holds_left, start_runner, until
 
 from bucketlog import JobDefinition
 from bucketlog.jobs.cron import slot_id, slot_of

@@ -5,7 +5,7 @@ import contextvars
 from contextlib import AsyncExitStack, suppress
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 from bucketlog import JobDefinition, LeaseHeld, LeaseLost
 from bucketlog_lab.simulation import true_time, virtual

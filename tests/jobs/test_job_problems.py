@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import Starts, apply_and_start, until
+from support.job_world import Starts, apply_and_start, until
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -3,7 +3,7 @@
 import asyncio
 from importlib.metadata import version
 
-from job_world import start_runner, until
+from support.job_world import start_runner, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.jobs.definitions import JobDefinition

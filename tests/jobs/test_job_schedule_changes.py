@@ -4,9 +4,9 @@ import asyncio
 import json
 
 import pytest
-from job_world import apply_and_start, start_runner
 from msgspec import Raw
 from msgspec.structs import replace
+from support.job_world import apply_and_start, start_runner
 
 from bucketlog import InvalidInput
 from bucketlog.jobs import cron

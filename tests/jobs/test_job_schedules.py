@@ -4,7 +4,7 @@ import asyncio
 from datetime import datetime
 
 import pytest
-from job_world import apply_and_start, start_runner
+from support.job_world import apply_and_start, start_runner
 
 from bucketlog.jobs import cron
 from bucketlog.tuning import Tuning

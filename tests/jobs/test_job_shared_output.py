@@ -4,8 +4,8 @@ import asyncio
 import json
 
 import pytest
-from job_world import start_runner
-from upkeep_helpers import cut_off_after_a_swap
+from support.job_world import start_runner
+from support.upkeep import cut_off_after_a_swap
 
 from bucketlog import Corrupt, InvalidInput, Unavailable, Unfinished
 from bucketlog.bucket.checksums import with_checksum

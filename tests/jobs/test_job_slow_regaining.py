@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from job_world import outcomes, start_runner
-from test_job_outages import TTL, Steps, fail_for, one_running_job
+from jobs.running_job import TTL, Steps, fail_for, one_running_job
+from support.job_world import outcomes, start_runner
 
 from bucketlog_lab.simulation import virtual
 

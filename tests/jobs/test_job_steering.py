@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import apply_and_start, start_runner, until
+from support.job_world import apply_and_start, start_runner, until
 
 from bucketlog import InvalidInput, Limit
 from bucketlog.api.database import checkout_of

@@ -4,8 +4,8 @@ import asyncio
 import itertools
 
 import pytest
-from job_world import outcomes, start_runner, until
-from lease_stage import checkout_of, open_names, take
+from support.job_world import outcomes, start_runner, until
+from support.lease_stage import checkout_of, open_names, take
 
 from bucketlog import JobDefinition
 from bucketlog.errors import CannotStart

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import pytest
-from job_world import outcomes, start_runner, until
+from support.job_world import outcomes, start_runner, until
 
 import bucketlog
 from bucketlog import JobDefinition, LeaseHeld, Unavailable

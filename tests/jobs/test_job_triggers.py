@@ -7,8 +7,8 @@ from itertools import pairwise
 from random import Random
 
 import pytest
-from job_world import start_runner, until
-from schedule_world import ScheduleWorld
+from support.job_world import start_runner, until
+from support.schedule_world import ScheduleWorld
 
 from bucketlog import InvalidInput, JobDefinition, Trigger, TriggerTerms, aio
 from bucketlog.jobs.triggers import lookout

@@ -7,8 +7,8 @@ import time
 from pathlib import Path
 
 import pytest
-from job_world import outcomes
-from waiting import until
+from support.job_world import outcomes
+from support.waiting import until
 
 import bucketlog
 from bucketlog import aio

@@ -3,7 +3,7 @@
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 import bucketlog
 

@@ -4,7 +4,7 @@ import asyncio
 import time
 
 import pytest
-from job_world import outcomes
+from support.job_world import outcomes
 
 import bucketlog
 from bucketlog import JobDefinition, aio

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from job_world import start_runner, until
+from support.job_world import start_runner, until
 
 from bucketlog import InvalidInput, JobDefinition
 from bucketlog.jobs.definitions import read_config

@@ -3,8 +3,8 @@
 import sys
 
 import pytest
-from cli.shell import PATIENCE_S, Shell
-from job_world import outcomes
+from support.job_world import outcomes
+from support.shell import PATIENCE_S, Shell
 
 import bucketlog
 

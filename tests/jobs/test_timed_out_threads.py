@@ -2,7 +2,7 @@
 
 import threading
 
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog import JobDefinition

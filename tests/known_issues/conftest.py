@@ -1,5 +1,5 @@
 import pytest
-from cli.shell import Shell
+from support.shell import Shell
 
 import bucketlog
 from bucketlog_lab.simulation.world import World

@@ -4,7 +4,7 @@ import re
 from collections import Counter
 from pathlib import Path
 
-from docs.manual import ROOT, text_of
+from support.manual import ROOT, text_of
 
 ID = r"[a-z]+-\d+"
 ENTRIES = [path.read_text() for path in ROOT.glob("journal/bugs/*-*.md")]

@@ -1,9 +1,9 @@
 """Open bugs of backups and moves beside other work."""
 
-from copies.places import FAR, NEW, start_at
-from copies.test_erasure_after_recovery import erase
-from mirror.mirror_world import founder
 from open_bugs import expect_no, open_bug
+from support.erasures import erase
+from support.mirror_world import founder
+from support.places import FAR, NEW, start_at
 
 from bucketlog import Unfinished
 from bucketlog_lab.simulation import virtual

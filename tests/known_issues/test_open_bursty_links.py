@@ -2,11 +2,10 @@
 
 from random import Random
 
-from bucket import test_bursty_links
-from bucket.test_bursty_links import put_behind_the_link, records_of
-from copies.places import BACKUP
-from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
+from support.lease_stage import take
+from support.places import BACKUP
+from support.slow_uploads import put_behind_the_link, records_of, require_a_lease_kept_through_a_read_back
 
 from bucketlog import Unavailable
 from bucketlog.history.outputs import wrap_chunk
@@ -15,10 +14,11 @@ from bucketlog_lab.simulation import true_time, virtual
 
 
 @open_bug("wick-02")
-def test_reading_back_a_large_write_costs_no_lease_where_etags_are_not_md5s(world, monkeypatch):
+@virtual
+async def test_reading_back_a_large_write_costs_no_lease_where_etags_are_not_md5s(world, monkeypatch):
     world.bucket.has_md5_etags = False
     with expect_no(AssertionError, "downloads of its own write"):
-        test_bursty_links.test_reading_back_a_large_write_does_not_cost_its_writer_a_lease(world, monkeypatch)
+        await require_a_lease_kept_through_a_read_back(world, monkeypatch)
 
 
 @open_bug("kauri-01")

@@ -1,7 +1,7 @@
 """Open bugs in which something waits for longer than it should."""
 
 from open_bugs import expect, open_bug
-from writer.test_slow_links import longest_wait_of_ten_writers
+from support.lagging_writers import longest_wait_of_ten_writers
 
 
 @open_bug("spares-11")

@@ -5,9 +5,9 @@ import signal
 import sys
 import threading
 
-from cli.shell import PATIENCE_S
-from namespaces import in_namespaces
 from open_bugs import comes_true, expect, open_bug
+from support.namespaces import in_namespaces
+from support.shell import PATIENCE_S
 
 from bucketlog.supervisor.watchdog import family
 

@@ -5,12 +5,11 @@ import shutil
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, NEW, start_at
-from copies.test_erasure_after_recovery import erase, holding
-from copies.test_left_out import idle
-from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
 from open_bugs import expect, open_bug
-from upkeep_helpers import ON_REQUEST
+from support.erasures import SECRET, erase, files_with_secret, holding, holds_secret
+from support.lost_heads import idle
+from support.places import FAR, NEW, start_at
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Unfinished
 from bucketlog.protocol.encoding import Kind, kind_of

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from maintenance.expiry_helpers import set_keeps
 from open_bugs import expect, open_bug
+from support.expiry import set_keeps
 
 from bucketlog_lab.simulation import true_time, virtual
 

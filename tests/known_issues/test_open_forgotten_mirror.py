@@ -1,8 +1,8 @@
 """A recovery may lose the only record that names the store's mirror."""
 
-from copies.places import recover_to
-from mirror.mirror_world import KEY
 from open_bugs import expect, open_bug
+from support.mirror_world import KEY
+from support.places import recover_to
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS_URL

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from narrow.narrow_stores import busy_store
 from open_bugs import expect, open_bug
+from support.narrow_stores import busy_store
 
 from bucketlog_lab.simulation import virtual
 

@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
-from cli.shell import PATIENCE_S
 from open_bugs import expect, open_bug
+from support.shell import PATIENCE_S
 
 import bucketlog
 from bucketlog.jobs.output import creation_watch

@@ -2,8 +2,8 @@
 
 from contextlib import ExitStack, suppress
 
-from leases.test_leaving_blocks import OutOfTime, raise_at
 from open_bugs import expect, open_bug
+from support.lost_leases import OutOfTime, raise_at
 
 import bucketlog
 

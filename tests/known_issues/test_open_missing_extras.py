@@ -2,10 +2,10 @@
 
 import asyncio
 
-from copies.test_left_out import idle
-from jobs.job_world import start_runner, until
 from open_bugs import expect, expect_no, open_bug
-from upkeep_helpers import fill
+from support.job_world import start_runner, until
+from support.lost_heads import idle
+from support.upkeep import fill
 
 from bucketlog import JobDefinition, Unavailable
 from bucketlog.protocol import names

@@ -1,10 +1,10 @@
 """Open bugs in which a sound request is refused, or is answered a little wrongly."""
 
-from bucket.conftest import front, serve  # noqa: F401
-from compatibility.test_upgrade import released
-from copies.places import BACKUP, recover_to
-from on_demand.test_kept_runs import SHORT_TAILS, followed
 from open_bugs import expect_no, open_bug
+from support.bucket_fixtures import front, serve  # noqa: F401
+from support.kept_runs import SHORT_TAILS, followed
+from support.places import BACKUP, recover_to
+from support.released_stores import released
 
 import bucketlog
 from bucketlog import DiskError, Diverged, JoinRefused, Unavailable

@@ -1,7 +1,7 @@
 """Open bugs in what a checkout on demand fetches."""
 
-from on_demand.on_demand_stores import on_demand
 from open_bugs import expect, open_bug
+from support.on_demand_stores import on_demand
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink

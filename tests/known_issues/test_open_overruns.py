@@ -1,10 +1,11 @@
 """Open bugs in which a call outlasts its limit, or loses to others every time."""
 
 import pytest
-from cli.test_rpc import Client
-from leases.test_outages import TTL, is_replaced_by_a_lone_watcher
 from open_bugs import expect, expect_no, open_bug
-from writer.test_starved_transactions import repeat, summing_up
+from support.busy_transactions import repeat, summing_up
+from support.lease_outages import is_replaced_by_a_lone_watcher
+from support.lease_stage import TTL
+from support.rpc_client import Client
 
 from bucketlog import Conflict, Unavailable
 from bucketlog_lab.simulation import true_time, virtual

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import pytest
 from open_bugs import expect, open_bug
-from protocol.test_short_of_memory import PROGRAM as SHORT_OF_MEMORY
+from support.short_of_memory import PROGRAM as SHORT_OF_MEMORY
 
 import bucketlog
 

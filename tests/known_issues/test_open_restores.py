@@ -4,11 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from narrow.narrow_stores import OWN, busy_store
-from narrow.test_narrow_writes import regrow_and_stall_a_restore
 from open_bugs import expect, open_bug
-from replica.test_restores_beside_a_neighbour import RESTORING, any_copy, stall_a_restore
-from waiting import until_async
+from support.narrow_stores import OWN, busy_store, regrow_and_stall_a_restore
+from support.stalled_restores import RESTORING, any_copy, stall_a_restore
+from support.waiting import until_async
 
 from bucketlog import Diverged
 from bucketlog.api.database import checkout_of

@@ -3,12 +3,11 @@
 import asyncio
 from contextlib import suppress
 
-from copies.test_head_from_before_a_collection import go_on
-from copies.test_rival_rounds import in_step
-from files.stage import TUNING as FILE_TUNING
-from files.test_copied_files import recover_from_before_a_collection
 from open_bugs import expect, expect_no, open_bug
-from replica.test_shared_checks import is_spare
+from support.counted_reads import is_spare
+from support.file_stage import TUNING as FILE_TUNING
+from support.file_stage import recover_from_before_a_collection
+from support.lost_heads import go_on, in_step
 
 from bucketlog import Error, Unavailable
 from bucketlog.protocol import names

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from copies.places import HOME, recover_to
-from copies.test_left_out import idle
-from maintenance.test_second_passes import UNTIL_DUE_S, erased_before_a_late_upload
 from open_bugs import expect_no, open_bug
+from support.erasures import UNTIL_DUE_S, erased_before_a_late_upload
+from support.lost_heads import idle
+from support.places import HOME, recover_to
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import virtual

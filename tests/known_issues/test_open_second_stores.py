@@ -2,11 +2,10 @@
 
 from contextlib import suppress
 
-from copies.places import FAR, NEW, recover_to
-from copies.test_endpoints import takes_writes
-from copies.test_outdated_recoverers import noting_as_0_3_0, renamed_after_a_move
-from copies.test_rival_rounds import in_step
 from open_bugs import expect, open_bug
+from support.lost_heads import in_step
+from support.places import FAR, NEW, recover_to
+from support.second_names import noting_as_0_3_0, renamed_after_a_move, takes_writes
 
 from bucketlog import Error, NotLive
 from bucketlog.recovery import noted_home

@@ -3,8 +3,8 @@
 import asyncio
 import os
 
-from lease_stage import take
 from open_bugs import expect, expect_no, open_bug
+from support.lease_stage import take
 
 import bucketlog
 from bucketlog import Unavailable

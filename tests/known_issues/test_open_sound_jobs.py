@@ -9,8 +9,14 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from jobs.job_world import Starts, outcomes, outcomes_of_a_job_that_writes_while_nobody_can_commit, start_runner, until
 from open_bugs import comes_true, expect, open_bug
+from support.job_world import (
+    Starts,
+    outcomes,
+    outcomes_of_a_job_that_writes_while_nobody_can_commit,
+    start_runner,
+    until,
+)
 
 import bucketlog
 from bucketlog import DiskError

@@ -2,10 +2,9 @@
 
 import asyncio
 
-from copies.places import recover_to
-from copies.test_head_from_before_a_collection import go_on
-from copies.test_rival_rounds import in_step
 from open_bugs import expect_no, open_bug
+from support.lost_heads import go_on, in_step
+from support.places import recover_to
 
 from bucketlog import Diverged, OutcomeUnknown
 from bucketlog_lab.simulation import virtual

@@ -1,9 +1,8 @@
 """Open bugs in which a large upload is waited for too long, or not for long enough."""
 
 import pytest
-from bucket.test_stalled_uploads import BODY, seconds_to_give_up
-from bucket.test_upload_window import ProxiedLink
 from open_bugs import expect, expect_no, open_bug
+from support.slow_uploads import BODY, ProxiedLink, seconds_to_give_up
 
 from bucketlog import Unavailable
 from bucketlog.bucket.client import BucketClient

@@ -3,8 +3,8 @@
 import sys
 
 import pytest
-from cli.shell import PATIENCE_S
 from open_bugs import expect, open_bug
+from support.shell import PATIENCE_S
 
 HOLDER = """
 import ctypes, sys, bucketlog

@@ -2,10 +2,10 @@
 
 import asyncio
 
-from copies.places import NEW
-from copies.test_late_spares import rot_the_last_spare
-from copies.test_left_out import idle
 from open_bugs import expect_no, open_bug
+from support.late_spares import rot_the_last_spare
+from support.lost_heads import idle
+from support.places import NEW
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import virtual

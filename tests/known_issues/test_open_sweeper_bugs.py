@@ -3,8 +3,8 @@
 import asyncio
 import itertools
 
-from lease_stage import TTL, open_names, take
 from open_bugs import expect, open_bug
+from support.lease_stage import TTL, open_names, take
 
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World

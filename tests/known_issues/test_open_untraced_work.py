@@ -6,9 +6,9 @@ import textwrap
 import threading
 
 import pytest
-from leases.test_lost_leases import is_saved
-from leases.test_unlabelled_programs import ON_LINUX, OPEN, PROGRAM
 from open_bugs import expect, open_bug
+from support.lost_leases import is_saved
+from support.unlabelled_programs import ON_LINUX, OPEN, PROGRAM
 
 import bucketlog
 from bucketlog.leases.fencing import ancestry, holder_files

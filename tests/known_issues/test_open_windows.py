@@ -3,7 +3,7 @@
 import asyncio
 
 from open_bugs import expect, open_bug
-from writer.test_windows import beside_two_writers, burst
+from support.lagging_writers import beside_two_writers, burst
 
 from bucketlog_lab.simulation import true_time, virtual
 

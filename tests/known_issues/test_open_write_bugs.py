@@ -3,7 +3,7 @@
 import asyncio
 
 from open_bugs import expect, open_bug
-from writer.test_answers import LAG_S, behind
+from support.lagging_writers import LAG_S, behind
 
 from bucketlog_lab.simulation import virtual
 

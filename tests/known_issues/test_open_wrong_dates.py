@@ -2,8 +2,8 @@
 
 import asyncio
 
-from jobs.job_world import Starts, start_runner, until
 from open_bugs import expect, open_bug
+from support.job_world import Starts, start_runner, until
 
 from bucketlog_lab.simulation import virtual
 

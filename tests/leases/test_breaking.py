@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, sweep, take, wait_for
-from upkeep_helpers import cut_off_after_a_swap
+from support.lease_stage import TTL, checkout_of, open_names, sweep, take, wait_for
+from support.upkeep import cut_off_after_a_swap
 
 from bucketlog import LeaseHeld, LeaseLost, Unfinished
 from bucketlog.leases.holding.keeper import Holdings

@@ -4,7 +4,7 @@ import asyncio
 import threading
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, sweep, take
+from support.lease_stage import TTL, checkout_of, open_names, sweep, take
 
 import bucketlog
 from bucketlog import Conflict, InvalidInput, Unfinished

@@ -5,8 +5,8 @@ import gc
 import sys
 from contextlib import suppress
 
-from lease_stage import checkout_of
-from leases.test_unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
+from support.lease_stage import checkout_of
+from support.unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
 
 from bucketlog import LeaseLost
 from bucketlog.leases.fencing.blocks import Block

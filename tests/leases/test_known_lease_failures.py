@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
+from support.lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
 
 from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.leases.acquire import claim

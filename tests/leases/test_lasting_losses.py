@@ -1,7 +1,7 @@
 """A loss refuses a process's programs for good, even as orphans or after `exec`."""
 
 import pytest
-from leases.test_unlabelled_programs import ON_LINUX, OPEN, cli, outcomes  # noqa: F401
+from support.unlabelled_programs import ON_LINUX, OPEN, cli, outcomes  # noqa: F401
 
 pytestmark = ON_LINUX
 

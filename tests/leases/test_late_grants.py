@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names
+from support.lease_stage import TTL, checkout_of, open_names
 
 from bucketlog import Unavailable
 from bucketlog.leases.acquire import acquire

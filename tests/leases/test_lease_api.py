@@ -5,7 +5,7 @@ import math
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, take, wait_for
+from support.lease_stage import TTL, checkout_of, open_names, take, wait_for
 
 import bucketlog
 from bucketlog import Conflict, InvalidInput, LeaseHeld, LeaseLost, OutcomeUnknown

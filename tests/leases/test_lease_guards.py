@@ -4,10 +4,10 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from copies.places import FAR, NEW, start_at
-from lease_stage import TTL, checkout_of, open_names, sweep, take
 from msgspec.structs import replace
-from upkeep_helpers import standing_still
+from support.lease_stage import TTL, checkout_of, open_names, sweep, take
+from support.places import FAR, NEW, start_at
+from support.upkeep import standing_still
 
 from bucketlog import LeaseHeld, LeaseLost, Unavailable
 from bucketlog.bucket.interface import CREATE, Hint, Unknown

@@ -1,6 +1,5 @@
 """A block ends whole, wherever a signal's handler raises in that, and in a forked child."""
 
-import dis
 import gc
 import itertools
 import subprocess
@@ -8,30 +7,15 @@ import sys
 from contextlib import ExitStack, suppress
 
 import pytest
-from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
-from waiting import until
+from support.lost_leases import OutOfTime, raise_at
+from support.unlabelled_programs import cli, outcomes  # noqa: F401
+from support.waiting import until
 
 import bucketlog
 from bucketlog.leases.fencing.ancestry import own_id
 from bucketlog.leases.fencing.blocks import entered_blocks
 from bucketlog.leases.fencing.fences import ambient_fences
 from bucketlog.leases.fencing.holder_files import read_listing
-
-
-class OutOfTime(Exception):
-    pass
-
-
-def raise_at(step):
-    """Python runs a handler as a function begins or resumes, or as a built-in one returns."""
-    steps = itertools.count()
-
-    def count(frame, event, _):
-        is_resumed = event == "call" and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "RESUME"  # not thrown into
-        if (is_resumed or event == "c_return") and next(steps) == step:
-            raise OutOfTime
-
-    sys.setprofile(count)
 
 
 def interrupted_everywhere(work):

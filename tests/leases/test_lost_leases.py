@@ -4,10 +4,10 @@ import asyncio
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import aclosing, suppress
-from contextvars import Context
 
 import pytest
-from waiting import until
+from support.lost_leases import in_new_thread, is_saved, unlabelled
+from support.waiting import until
 
 import bucketlog
 import bucketlog.aio
@@ -27,24 +27,6 @@ def db(url, tmp_path):
 def lose(db, name="x"):
     with pytest.raises(LeaseLost), db.lease(name):
         db.break_lease(name)
-
-
-def is_saved(db):
-    with suppress(LeaseLost):
-        return bool(db.put("k", 1))
-    return False
-
-
-def unlabelled(function, *args):
-    """As on a thread that was already running."""
-    return Context().run(function, *args)
-
-
-def in_new_thread(function, *args):
-    results = []
-    (thread := threading.Thread(target=lambda: results.append(function(*args)))).start()
-    thread.join()
-    return results[0]
 
 
 @virtual

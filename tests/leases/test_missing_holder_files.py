@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from test_unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
+from support.unlabelled_programs import ON_LINUX, cli, outcomes  # noqa: F401
 
 from bucketlog.leases.fencing import holder_files
 

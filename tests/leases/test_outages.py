@@ -5,8 +5,9 @@ import math
 from contextlib import nullcontext, suppress
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, sweep
-from waiting import until_async
+from support.lease_outages import is_replaced_by_a_lone_watcher, start_watchers, take_job
+from support.lease_stage import TTL, checkout_of, open_names, sweep
+from support.waiting import until_async
 
 from bucketlog.errors import Error, LeaseLost
 from bucketlog.job_clock import JobClockState, on_clock
@@ -14,10 +15,6 @@ from bucketlog.leases.acquire import acquire, claim
 from bucketlog.leases.watching.election import SEATS, WATCHERS
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def take_job(node, id="j", replaces=None):
-    return await node.run(claim(checkout_of(node), f"job/{id}", TTL, revoked=replaces))
 
 
 async def come_back(node, lease, delay_s=0):
@@ -28,13 +25,6 @@ async def come_back(node, lease, delay_s=0):
         with suppress(Error):
             return await take_job(node, lease.name.removeprefix("job/"), lease.grant)
     return False
-
-
-async def start_watchers(world, count=3):
-    watchers = [await world.start(f"w{n}") for n in range(count)]
-    for node in watchers:
-        sweep(node)
-    return watchers
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -108,20 +98,6 @@ async def test_a_jobs_holder_that_alone_is_gone_is_replaced_within_the_ttl_and_f
         world.bucket.inject("outage", client="a") if end == "cut off" else getattr(a, end)()
         await asyncio.sleep(TTL + 5)
         assert await open_names(b) == []
-
-
-@virtual
-async def is_replaced_by_a_lone_watcher(seed, failing, within_s):
-    with World(seed, bucket=VirtualBucket(seed, profile="s3")) as world:
-        a, b = await world.start("a"), await world.start("b")
-        (watcher,) = await start_watchers(world, 1)
-        await take_job(a)
-        await asyncio.sleep(10)
-        world.bucket.inject("slow_down", probability=failing, client=watcher.name)
-        await asyncio.sleep(30 + seed % 10)
-        a.crash()
-        await asyncio.sleep(within_s)
-        return await open_names(b) == []
 
 
 def test_a_watcher_does_not_take_half_of_its_requests_failing_for_an_outage():

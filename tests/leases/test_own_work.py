@@ -10,8 +10,8 @@ import threading
 import time
 
 import pytest
-from lease_stage import TTL, take, wait_for
-from waiting import until
+from support.lease_stage import TTL, take, wait_for
+from support.waiting import until
 
 import bucketlog
 from bucketlog import aio

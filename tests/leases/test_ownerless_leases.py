@@ -4,7 +4,7 @@ import asyncio
 import signal
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, take
+from support.lease_stage import TTL, checkout_of, open_names, take
 
 import bucketlog
 from bucketlog import HistoryGone, LeaseHeld, OutcomeUnknown

@@ -10,7 +10,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from lease_stage import checkout_of
+from support.lease_stage import checkout_of
 
 import bucketlog
 from bucketlog import LeaseLost

@@ -2,7 +2,7 @@
 
 from statistics import mean
 
-from lease_turns import count_turns_that_never_overlap
+from support.lease_turns import count_turns_that_never_overlap
 
 
 def test_a_lease_keeps_changing_hands_under_faults_and_pauses():

@@ -5,8 +5,8 @@ import subprocess
 import threading
 
 import pytest
-from lease_stage import take
-from waiting import until
+from support.lease_stage import take
+from support.waiting import until
 
 import bucketlog
 from bucketlog.leases.acquire import acquire

@@ -7,8 +7,8 @@ import threading
 from unittest import mock
 
 import pytest
-from lease_stage import take
-from waiting import until
+from support.lease_stage import take
+from support.waiting import until
 
 import bucketlog
 from bucketlog.environment import Environment

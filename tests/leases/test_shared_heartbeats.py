@@ -4,14 +4,14 @@ import asyncio
 from unittest import mock
 
 import pytest
-from copies.places import NEW
-from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
+from support.lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take, timed, wait_for
+from support.places import NEW
 
 from bucketlog import LeaseHeld, Unfinished
 from bucketlog.leases.acquire import claim, obtain
 from bucketlog.leases.grants import closing
 from bucketlog.leases.heartbeat import Heartbeat, arrival
-from bucketlog.leases.holding import keeper as holdings
+from bucketlog.leases.holding import keeper
 from bucketlog.leases.holding.keeper import Holdings
 from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog_lab.simulation import true_time, virtual
@@ -198,7 +198,7 @@ async def test_a_lock_shares_no_heartbeat_with_a_job_which_its_waiter_would_not_
 @virtual
 async def test_a_heartbeat_with_only_a_pending_grant_is_deleted_by_nobody(monkeypatch):
     monkeypatch.setattr("bucketlog.leases.acquire._GRANT_WINDOW_ROUNDS", 6)
-    monkeypatch.setattr(holdings, "_SHARING_ROUNDS", 2)
+    monkeypatch.setattr(keeper, "_SHARING_ROUNDS", 2)
     with World() as world:
         a, b = await world.start("a", timeout=100), await world.start("b")
         for rounds in 0, 7:  # so that it shares the first one's, and then begins another

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, take, timed, wait_for
+from support.lease_stage import TTL, take, timed, wait_for
 
 from bucketlog import LeaseHeld, LeaseLost
 from bucketlog_lab.simulation import true_time, virtual

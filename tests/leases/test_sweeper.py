@@ -3,13 +3,13 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take
+from support.lease_stage import TTL, checkout_of, heartbeats, open_names, sweep, take
 
 from bucketlog.leases import acquire as acquisition
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.grants import MAX_TTL_S, recovery_writes
 from bucketlog.leases.heartbeat import Heartbeat
-from bucketlog.leases.holding import keeper as holdings
+from bucketlog.leases.holding import keeper
 from bucketlog.leases.watching.election import SEATS
 from bucketlog.leases.watching.sweeper import delete_dead_heartbeats
 from bucketlog.protocol.documents import build_request
@@ -106,7 +106,7 @@ async def test_a_revocation_whose_author_died_is_finished_without_another_wait()
 @virtual
 async def test_a_heartbeat_is_deleted_only_once_its_grant_can_never_be_open(monkeypatch):
     monkeypatch.setattr(acquisition, "_GRANT_WINDOW_ROUNDS", 3)
-    monkeypatch.setattr(holdings, "_SHARING_ROUNDS", 2)
+    monkeypatch.setattr(keeper, "_SHARING_ROUNDS", 2)
     with World() as world:
         a, b = await world.start("a", timeout=100), await world.start("b")
         held = await take(b, "held")

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, checkout_of, open_names, sweep
-from replica.test_scarce_reads import counted_as_large
+from support.counted_reads import counted_as_large
+from support.lease_stage import TTL, checkout_of, open_names, sweep
 
 from bucketlog.leases.acquire import claim
 from bucketlog.leases.watching import beacon

@@ -6,7 +6,7 @@ import sys
 from contextlib import suppress
 
 import pytest
-from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
+from support.unlabelled_programs import cli, outcomes  # noqa: F401
 
 import bucketlog
 from bucketlog import LeaseLost, Unavailable

@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from leases.test_lost_leases import in_new_thread, is_saved, unlabelled
-from leases.test_unlabelled_programs import cli, outcomes  # noqa: F401
+from support.lost_leases import in_new_thread, is_saved, unlabelled
+from support.unlabelled_programs import cli, outcomes  # noqa: F401
 
 import bucketlog
 

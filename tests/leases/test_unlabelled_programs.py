@@ -3,76 +3,19 @@
 import os
 import subprocess
 import sys
-import textwrap
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from cli.shell import Shell
-from waiting import until
+from support.unlabelled_programs import ON_LINUX, OPEN
+from support.unlabelled_programs import cli as cli
+from support.unlabelled_programs import outcomes as outcomes
+from support.waiting import until
 
 import bucketlog
 from bucketlog.handoff.line import address_of
 from bucketlog.leases.fencing import ancestry, holder_files
 from bucketlog_lab.store import Fault
-
-# `put` tries to put `k`, and prints how that ended.
-PROGRAM = """
-import asyncio, contextlib, functools, gc, multiprocessing.pool, os, posix, shlex, subprocess, sys, threading
-import bucketlog, bucketlog.aio
-
-PUT = [sys.executable, os.path.abspath("program.py"), "put"]
-CLEARED = ["env", "-u", "BUCKETLOG_FENCES", "-u", "BUCKETLOG_HOLDERS"]
-
-def put(_=None):
-    try:
-        with bucketlog.open(follow=False) as db:
-            db.put("k", 1)
-        print("saved", flush=True)
-    except bucketlog.LeaseLost as error:
-        print("refused", flush=True)
-        print(error, file=sys.stderr)
-
-def unlabelled(words=PUT):
-    "As a C library starts it."
-    posix.system(shlex.join(words))
-
-@contextlib.contextmanager
-def lost_block(name="x"):
-    with contextlib.suppress(bucketlog.LeaseLost), db.lease(name):
-        with db.unfenced():
-            db.break_lease(name)
-        yield
-
-if sys.argv[1:] == ["put"]:
-    put()
-elif sys.argv[1:] == ["serve"]:
-    for _ in sys.stdin:
-        put()
-elif __name__ == "__main__":
-"""
-OPEN = "db = bucketlog.open()\n"
-ON_LINUX = pytest.mark.skipif(sys.platform != "linux", reason="elsewhere only the variable leads to the holder")
-
-
-@pytest.fixture
-def cli(url, tmp_path):
-    shell = Shell(tmp_path / "mine")
-    bucketlog.init(url, shell.folder)
-    yield shell
-    shell.close()
-
-
-@pytest.fixture
-def outcomes(cli):
-    def run(main, opening=OPEN):
-        (cli.folder / "program.py").write_text(PROGRAM + textwrap.indent(opening + textwrap.dedent(main), "    "))
-        printed, errors = cli.start("program.py", command=[sys.executable]).communicate(timeout=200)
-        run.errors = errors.decode()
-        assert "Traceback" not in run.errors, run.errors
-        return printed.decode().split()
-
-    return run
 
 
 def test_a_program_that_is_started_by_a_system_kept_in_an_object_is_fenced(outcomes):
@@ -367,7 +310,7 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(
     """A takeover after a block's end is no loss, unless it is of a job, which then runs again."""
     main = f"""
     import contextvars, time
-    from bucketlog.leases.holding import held_lease as holder
+    from bucketlog.leases.holding import held_lease
     from bucketlog.leases.fencing import releases
     commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {outcome == "saved"} else 3
 

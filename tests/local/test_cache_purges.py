@@ -2,8 +2,8 @@
 
 import shutil
 
-from copies.places import BACKUP, NEW, recover_to, start_at
-from upkeep_helpers import ON_REQUEST, fill
+from support.places import BACKUP, NEW, recover_to, start_at
+from support.upkeep import ON_REQUEST, fill
 
 from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import virtual

@@ -8,7 +8,7 @@ from unittest import mock
 
 import pytest
 from local_model import Log, Machine, Published, empty_copy, everything, flip_bit, run_stopping_at, virtual_copy
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, records
+from support.upkeep import ON_REQUEST, bulk_import, fill, records
 
 from bucketlog.local import compaction, shared_tables
 from bucketlog.local.copy import Confirmation, LocalCopy

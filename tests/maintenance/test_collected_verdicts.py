@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, fill, joined_records
+from support.upkeep import ON_REQUEST, fill, joined_records
 
 from bucketlog import Conflict, HistoryGone, OutcomeUnknown
 from bucketlog.protocol.names import TRAIL

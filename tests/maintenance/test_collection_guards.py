@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, ages_at, fill, head_of, recover
+from support.upkeep import ON_REQUEST, ages_at, fill, head_of, recover
 
 from bucketlog.maintenance.retention import plan_floor
 from bucketlog.protocol import names

@@ -5,8 +5,8 @@ from contextlib import suppress
 from itertools import count
 
 import pytest
-from noted import noted_on
-from upkeep_helpers import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of, recover
+from support.noted import noted_on
+from support.upkeep import ON_REQUEST, bulk_import, cut_off_after_a_swap, fill, head_of, recover
 
 from bucketlog import Error, LeaseLost, Unavailable, Unfinished
 from bucketlog_lab.simulation import virtual

@@ -5,9 +5,9 @@ import shutil
 from random import Random
 
 import pytest
-from expiry_helpers import for_weeks, keys_of, set_keeps
-from jobs.job_world import Starts
-from upkeep_helpers import ON_REQUEST, at_amazon, fill, head_of
+from support.expiry import for_weeks, keys_of, set_keeps
+from support.job_world import Starts
+from support.upkeep import ON_REQUEST, at_amazon, fill, head_of
 
 from bucketlog import aio
 from bucketlog.api.database import checkout_of

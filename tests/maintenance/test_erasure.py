@@ -4,18 +4,17 @@ import asyncio
 import gc
 import io
 import os
-import re
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 from random import Random
 from unittest.mock import patch
 
 import pytest
-import zstandard
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, records
+from support.erasures import SECRET, files_with_secret, objects_with_secret
+from support.upkeep import ON_REQUEST, bulk_import, fill, head_of, joined_records, records
 
 import bucketlog
 from bucketlog.environment import Environment
@@ -26,25 +25,6 @@ from bucketlog.protocol.head import HeadHeader
 from bucketlog.tasks import stop
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-SECRET = "hunter2-7f3a9c51"
-
-
-def holds_secret(data):
-    """As it stands, or in anything compressed within it."""
-    pieces = [data]
-    for start in re.finditer(re.escape(zstandard.FRAME_HEADER), data):
-        with suppress(zstandard.ZstdError):
-            pieces.append(zstandard.ZstdDecompressor().decompressobj().decompress(data[start.start() :]))
-    return any(SECRET.encode() in piece for piece in pieces)
-
-
-def files_with_secret(folder):
-    return [path for path in folder.rglob("*") if path.is_file() and holds_secret(path.read_bytes())]
-
-
-def objects_with_secret(world):
-    return [key for key in world.bucket.keys("") if holds_secret(world.bucket.read(key))]
 
 
 @pytest.mark.parametrize("later_writes", [0, 3, 45])

@@ -6,11 +6,10 @@ import signal
 from contextlib import contextmanager
 
 import pytest
-from copies.test_erasure_after_recovery import erase
-from copies.test_left_out import idle
-from lease_stage import checkout_of
-from maintenance.test_erasure import SECRET, files_with_secret
-from upkeep_helpers import ON_REQUEST
+from support.erasures import SECRET, erase, files_with_secret
+from support.lease_stage import checkout_of
+from support.lost_heads import idle
+from support.upkeep import ON_REQUEST
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -4,9 +4,9 @@ import asyncio
 from random import Random
 
 import pytest
-from copies.places import BACKUP, NEW, start_at
-from test_erasure import SECRET
-from upkeep_helpers import ON_REQUEST, fill, joined_records
+from support.erasures import SECRET
+from support.places import BACKUP, NEW, start_at
+from support.upkeep import ON_REQUEST, fill, joined_records
 
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual

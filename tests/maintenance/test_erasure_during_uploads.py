@@ -4,8 +4,8 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, joined_records
+from support.erasures import SECRET, files_with_secret, held_at_its_parts, objects_with_secret
+from support.upkeep import ON_REQUEST, bulk_import, fill, joined_records
 
 from bucketlog import Unfinished
 from bucketlog.api.database import checkout_of
@@ -15,13 +15,6 @@ from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 ROWS = {f"i/{n}": n for n in range(50)}
-
-
-async def held_at_its_parts(world, member, work):
-    upload = world.bucket.inject("hold", "PUT", "lineages/", client=member.name, when=lambda key: "/parts/" in key)
-    working = member.spawn(work)
-    await upload.reached()
-    return working, upload
 
 
 @pytest.mark.parametrize("follow", [False, True])

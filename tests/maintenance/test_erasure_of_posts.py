@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from maintenance.test_erasure import SECRET, objects_with_secret
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, standing_still
-from writer.test_combining import s3_world, the_combiner
-from writer.test_shared_posts import one_machines_crowd, write
+from support.crowds import one_machines_crowd, s3_world, the_combiner, write
+from support.erasures import SECRET, objects_with_secret
+from support.upkeep import ON_REQUEST, standing_still
 
 from bucketlog import Conflict
 from bucketlog.writer.inbox.outbox import Outbox

@@ -4,10 +4,10 @@ import asyncio
 from random import Random
 
 import pytest
-from expiry_helpers import keys_of, life_of_a_held_write, set_keeps
 from msgspec import json
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, UNASKED, at_amazon, bulk_import, head_of
+from support.expiry import keys_of, life_of_a_held_write, set_keeps
+from support.upkeep import ON_REQUEST, UNASKED, at_amazon, bulk_import, head_of
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of

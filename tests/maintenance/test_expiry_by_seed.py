@@ -7,9 +7,9 @@ from contextlib import aclosing, suppress
 from random import Random
 
 import pytest
-from expiry_helpers import set_keeps
 from msgspec.structs import replace
-from upkeep_helpers import UNASKED, at_amazon, bulk_import, records
+from support.expiry import set_keeps
+from support.upkeep import UNASKED, at_amazon, bulk_import, records
 
 from bucketlog import Conflict, Error, HistoryGone, aio
 from bucketlog.bucket.timekeeping import Timekeeper

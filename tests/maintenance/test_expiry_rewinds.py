@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from expiry_helpers import keys_of, set_keeps
-from upkeep_helpers import ON_REQUEST, bulk_import, head_of
+from support.expiry import keys_of, set_keeps
+from support.upkeep import ON_REQUEST, bulk_import, head_of
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

@@ -1,7 +1,7 @@
 """A second snapshot of one commit takes an empty round first."""
 
 import pytest
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.protocol.index import Configure

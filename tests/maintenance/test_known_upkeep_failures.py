@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import (
+from support.upkeep import (
     ON_REQUEST,
     Scribbler,
     bulk_import,

@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from expiry_helpers import keys_of, set_keeps
 from msgspec.structs import replace
-from upkeep_helpers import at_amazon, head_of, joined_records
+from support.expiry import keys_of, set_keeps
+from support.upkeep import at_amazon, head_of, joined_records
 
 from bucketlog import Error
 from bucketlog.api.bare_checkout import keep_up_if_overdue

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from expiry_helpers import for_weeks
-from upkeep_helpers import ON_REQUEST, UNASKED, at_amazon, fill, head_of
+from support.expiry import for_weeks
+from support.upkeep import ON_REQUEST, UNASKED, at_amazon, fill, head_of
 
 from bucketlog.bucket.timekeeping import PROOF_S
 from bucketlog_lab.simulation import virtual

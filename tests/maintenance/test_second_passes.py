@@ -5,19 +5,22 @@ from functools import partial
 from random import Random
 
 import pytest
-from copies.places import BACKUP, FAR, HOME, NEW, open_places, recover_to, start_at
-from copies.test_erasure_after_recovery import (
+from support.erasures import (
+    SECRET,
+    UNTIL_DUE_S,
     backed_up,
     erase,
+    erased_before_a_late_upload,
     holding,
+    holds_secret,
     leave_a_rehearsal_in,
     rolled_back_over_an_erasure,
 )
-from copies.test_job_output import outputs, run_job
-from copies.test_left_out import idle
-from maintenance.test_erasure import SECRET, holds_secret
-from mirror.mirror_world import founder
-from upkeep_helpers import head_of, until
+from support.job_outputs import outputs, run_job
+from support.lost_heads import idle
+from support.mirror_world import founder
+from support.places import BACKUP, FAR, HOME, NEW, open_places, recover_to, start_at
+from support.upkeep import head_of, until
 
 from bucketlog import Conflict, Unfinished, aio
 from bucketlog.api.database import checkout_of
@@ -26,8 +29,6 @@ from bucketlog.protocol.mirroring import Mirroring
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
-
-UNTIL_DUE_S = 17 * 60
 
 
 @pytest.fixture
@@ -308,21 +309,6 @@ async def test_a_second_pass_keeps_an_attachment_that_only_a_kept_head_needs(wor
     assert world.bucket.read(attachment) and any("/heads/" in key for key in world.bucket.objects)
     await second_pass((await start_at(world, "c", HOME, follow=False)).db)
     assert world.bucket.read(attachment), "the kept head's attachment was deleted"
-
-
-async def erased_before_a_late_upload(world):
-    """The eraser, and the key of the manifest that it kept."""
-    a, b = await idle(world, "a", "b")
-    await a.db.commit(put={"token": SECRET, "kept": 1})
-    upload = world.bucket.inject("hold", "PUT", client="b", when=lambda key: "/parts/" in key)
-    b.spawn(b.db.snapshot())
-    await upload.reached()
-    b.crash()
-    await erase(a.db)
-    world.bucket.heal()
-    assert holding(world.bucket)
-    [manifest] = [key for key in world.bucket.objects if "/snapshots/" in key]
-    return a, manifest
 
 
 @virtual

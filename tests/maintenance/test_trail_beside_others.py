@@ -5,10 +5,10 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from copies.places import BACKUP, HOME, NEW, start_at
-from copies.test_job_output import outputs, run_job
-from copies.test_left_out import idle
-from upkeep_helpers import ON_REQUEST, fill, head_of, until
+from support.job_outputs import outputs, run_job
+from support.lost_heads import idle
+from support.places import BACKUP, HOME, NEW, start_at
+from support.upkeep import ON_REQUEST, fill, head_of, until
 
 from bucketlog import Unavailable, Unfinished
 from bucketlog.protocol import names

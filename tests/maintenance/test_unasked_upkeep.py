@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, UNASKED, ages_at, at_amazon, fill, head_of, joined_records, records, until
+from support.upkeep import ON_REQUEST, UNASKED, ages_at, at_amazon, fill, head_of, joined_records, records, until
 
 from bucketlog import InvalidInput
 from bucketlog.maintenance.census import counted

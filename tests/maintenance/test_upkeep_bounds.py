@@ -5,7 +5,7 @@ import json
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, UNASKED, fill, head_of, recover
+from support.upkeep import ON_REQUEST, UNASKED, fill, head_of, recover
 
 from bucketlog import Unavailable
 from bucketlog.leases.fencing.parents import FENCES_VARIABLE

@@ -5,9 +5,15 @@ from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
-from mirror.mirror_world import fleet, founder, polls_per_s
+from support.mirror_world import (
+    combiner_and_writers,
+    founder,
+    longest_wait_s,
+    polls_per_s,
+    small_crowds,
+    world_of_s3,
+)
 
-from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.replica import schedule
@@ -15,28 +21,8 @@ from bucketlog.replica.mirror.mirror import Mirror
 from bucketlog.writer import driver
 from bucketlog.writer.policy import timing
 from bucketlog_lab.simulation import virtual
-from bucketlog_lab.simulation.bucket import EXPRESS, VirtualBucket
-from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
-
-
-async def longest_wait_s(writers, each=5):
-    async def write(db):
-        waits = []
-        for _ in range(each):
-            began = true_time()
-            await db.commit(add={"count": 1})
-            waits.append(true_time() - began)
-        return max(waits)
-
-    return max(await asyncio.gather(*(writer.spawn(write(writer.db)) for writer in writers)))
-
-
-async def combiner_and_writers(world, size=6):
-    nodes = await fleet(world, size)
-    await longest_wait_s(nodes)
-    [combiner] = [node for node in nodes if checkout_of(node.db).health.has_role]
-    return combiner, [node for node in nodes if node is not combiner]
 
 
 async def inboxes_used(world, writers):
@@ -48,14 +34,6 @@ async def inboxes_used(world, writers):
         posts = [sent for sent in world.bucket.requests[first:] if sent.method == "PUT" and names.INBOX in sent.key]
         keys += {sent.client: sent.key for sent in reversed(posts)}.values()
     return {"mirror" if key.startswith(EXPRESS) else "store" for key in keys}
-
-
-def small_crowds():
-    return patch.multiple(timing, _RINGING_CROWD=4, _SHARDED_CROWD=4)
-
-
-def world_of_s3():
-    return World(bucket=VirtualBucket(profile="s3"))
 
 
 @pytest.mark.parametrize("size", [6, 120])

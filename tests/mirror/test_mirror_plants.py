@@ -5,11 +5,11 @@ from contextlib import nullcontext
 from functools import partial
 
 import pytest
-from lab.planted.plants import Plant
-from lab.planted.search import before_a_release, require_caught, searches_seeds
 from mirror import test_mirror_polls as polls
 from mirror import test_mirror_safety as safety
 from msgspec.structs import replace
+from support.plant_search import before_a_release, require_caught, searches_seeds
+from support.plants import Plant
 
 from bucketlog import Diverged
 from bucketlog.bucket.interface import CREATE, WHATEVER

@@ -4,7 +4,7 @@ import asyncio
 from bisect import bisect_left
 
 import pytest
-from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
+from support.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
 
 from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual

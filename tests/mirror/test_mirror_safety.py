@@ -4,7 +4,7 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from mirror.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
+from support.mirror_world import KEY, fleet, founder, polls_per_s, visible_s, watcher
 
 from bucketlog import Diverged, InvalidInput, JoinRefused, LeaseLost, Unavailable, Unfinished, aio
 from bucketlog.api.database import checkout_of

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from copies.places import FAR, NEW, recover_to, start_at
-from mirror.mirror_world import KEY, founder
+from support.mirror_world import KEY, founder
+from support.places import FAR, NEW, recover_to, start_at
 
 from bucketlog import Diverged, NotLive, Unfinished
 from bucketlog_lab.simulation import virtual

@@ -4,8 +4,7 @@ import asyncio
 from itertools import pairwise
 
 import pytest
-from mirror.mirror_world import fleet, founder
-from mirror.test_mirror_inbox import combiner_and_writers, longest_wait_s, small_crowds, world_of_s3
+from support.mirror_world import combiner_and_writers, fleet, founder, longest_wait_s, small_crowds, world_of_s3
 
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning

@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from mirror.mirror_world import KEY, polls_per_s
-from narrow.narrow_stores import OWN, busy_store, copy_round, is_on
+from support.mirror_world import KEY, polls_per_s
+from support.narrow_stores import OWN, busy_store, copy_round, is_on
 
 from bucketlog import Unavailable
 from bucketlog.api.database import checkout_of

@@ -4,8 +4,8 @@ import asyncio
 from contextlib import suppress
 
 import pytest
-from narrow.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on
-from waiting import until_async
+from support.narrow_stores import OTHERS, OWN, busy_store, copy_round, is_on, regrow_and_stall_a_restore
+from support.waiting import until_async
 
 from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
@@ -329,28 +329,6 @@ async def test_an_answer_from_before_a_rollback_is_not_believed_after_it(is_pass
         with suppress(OutcomeUnknown, Unavailable):
             saved = await writing
             assert (await node.run(node.db.get(f"{OWN}lost"))).version == saved.commit
-
-
-async def regrow_and_stall_a_restore(store, node, backup, twins, by_layer):
-    """The paused `node` wakes to another history, and has asked for its newest snapshot when this returns."""
-    bucket = store.bucket
-    for each in store.writers:
-        each.crash()
-    bucket.objects = backup | {key: it for key, it in bucket.objects.items() if names.ANSWERS in key}
-    store.writers = [await store.world.start(each.name) for each in twins]
-    store.start_writing()
-    await asyncio.sleep(10)
-    await (full := store.writers[0]).run(full.db.snapshot())
-    folder = next(key for key in bucket.objects if "/snapshots/" in key).rpartition("/")[0]
-    hold = bucket.inject("hold", "GET", folder, client=node.name)
-    await asyncio.sleep(4 * by_layer)  # then the log since that snapshot is too long to chase
-    node.resume()
-    if by_layer:
-        await asyncio.sleep(3)
-        await full.run(full.db.snapshot())
-    newest = max(bucket.keys(folder))
-    await until_async(lambda: bucket.count("GET", newest, node.name), 60, 0.01)
-    return hold
 
 
 @pytest.mark.parametrize("by_layer", [False, True])

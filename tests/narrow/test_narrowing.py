@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from narrow.narrow_stores import OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
+from support.narrow_stores import OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on
 
 from bucketlog.api.database import checkout_of
 from bucketlog.cli.commands.doctor import _examine_traffic

@@ -10,7 +10,7 @@ from itertools import count
 from random import Random
 
 import pytest
-from narrow.narrow_stores import OWN, busy_store
+from support.narrow_stores import OWN, busy_store
 
 from bucketlog import Error
 from bucketlog.protocol import names

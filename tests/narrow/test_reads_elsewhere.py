@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from narrow.narrow_stores import OTHERS, busy_store, copy_round, is_on
+from support.narrow_stores import OTHERS, busy_store, copy_round, is_on
 
 from bucketlog import Unavailable
 from bucketlog.api.database import checkout_of

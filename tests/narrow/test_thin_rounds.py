@@ -6,7 +6,7 @@ from io import BytesIO
 
 import pytest
 from msgspec.structs import replace
-from narrow.narrow_stores import OTHERS, OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on, rows
+from support.narrow_stores import OTHERS, OWN, SETTLING_S, TEAMS, busy_store, copy_round, is_on, rows
 
 from bucketlog import Diverged, NotFetched, Unavailable
 from bucketlog.api.database import checkout_of

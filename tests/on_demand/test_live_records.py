@@ -2,8 +2,8 @@
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, fetches, on_demand, rows, varied_store
-from upkeep_helpers import head_of
+from support.on_demand_stores import TUNING, fetches, on_demand, rows, varied_store
+from support.upkeep import head_of
 
 from bucketlog import Corrupt
 from bucketlog.api.database import checkout_of

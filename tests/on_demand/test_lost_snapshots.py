@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, on_demand, rows, scanned, varied_store
-from upkeep_helpers import bulk_import
+from support.on_demand_stores import TUNING, on_demand, rows, scanned, varied_store
+from support.upkeep import bulk_import
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import virtual

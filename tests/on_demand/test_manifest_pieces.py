@@ -2,10 +2,10 @@
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import on_demand, scanned
-from on_demand.test_kept_runs import KEEP, SHORT_TAILS, asked_by, followed, make_layer, require_same, write
-from snapshots.layered_stores import newest_manifest
-from upkeep_helpers import head_of
+from support.kept_runs import KEEP, SHORT_TAILS, asked_by, followed, make_layer, require_same, write
+from support.layered_stores import newest_manifest
+from support.on_demand_stores import on_demand, scanned
+from support.upkeep import head_of
 
 from bucketlog import Corrupt, Unavailable
 from bucketlog.local.pieces import Piece

@@ -5,7 +5,8 @@ import io
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import (
+from on_demand.store_changes import CHANGES, rewrite_and_collect
+from support.on_demand_stores import (
     TUNING,
     fetched_batches,
     fetches,
@@ -15,40 +16,12 @@ from on_demand.on_demand_stores import (
     scanned,
     varied_store,
 )
-from upkeep_helpers import Scribbler, bulk_import, fill, head_of, recover, until
+from support.upkeep import Scribbler, fill, head_of, recover, until
 
 from bucketlog import InvalidInput, JoinRefused, NotRestored, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def rewrite_and_collect(full):
-    await full.db.commit(put=rows("k/", range(0, 4000, 20), 8), delete=["k/0010"])
-    await full.db.snapshot(full=True)
-    await full.db.gc(keep_history=0)
-
-
-async def lose_head_and_recover(full):
-    await full.db.put("k/0011", "new")
-    del full.machine.world.bucket.objects["head"]
-    await recover(full)
-
-
-async def move_and_clear(full):
-    await full.db.move("s3://elsewhere/store")
-    for key in (bucket := full.machine.world.bucket).keys("lineages/"):
-        bucket.delete(key)
-
-
-CHANGES = {
-    "collection": rewrite_and_collect,
-    "small rewind": lambda full: full.db.rewind(6),
-    "long rewind": lambda full: full.db.rewind(1),
-    "import": lambda full: bulk_import(full.db, rows("k/", range(0, 4000, 33), 8)),
-    "recovery": lose_head_and_recover,
-    "move": move_and_clear,
-}
 
 
 @pytest.mark.parametrize("follow", [True, False])

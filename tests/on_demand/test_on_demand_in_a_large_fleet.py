@@ -3,10 +3,10 @@
 import asyncio
 
 import pytest
-from maintenance.expiry_helpers import keys_of, set_keeps
 from msgspec.structs import replace
-from on_demand.on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows, scanned, varied_store
-from upkeep_helpers import head_of
+from support.expiry import keys_of, set_keeps
+from support.on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows, scanned, varied_store
+from support.upkeep import head_of
 
 from bucketlog.api.database import checkout_of
 from bucketlog.maintenance.snapshots import take_snapshot

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from on_demand.on_demand_stores import rows
+from support.on_demand_stores import rows
 
 import bucketlog
 from bucketlog import NotFetched, aio, threads

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
-from on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows
-from upkeep_helpers import bulk_import
+from support.on_demand_stores import TUNING, fetches, is_fetch, on_demand, rows
+from support.upkeep import bulk_import
 
 import bucketlog
 from bucketlog import JobDefinition

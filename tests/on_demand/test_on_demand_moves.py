@@ -2,10 +2,10 @@
 
 import asyncio
 
-from copies.places import NEW, open_places
-from copies.test_job_output import outputs, run_job
-from on_demand_stores import TUNING, on_demand
-from upkeep_helpers import until
+from support.job_outputs import outputs, run_job
+from support.on_demand_stores import TUNING, on_demand
+from support.places import NEW, open_places
+from support.upkeep import until
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World

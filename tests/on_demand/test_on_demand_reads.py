@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from on_demand.on_demand_stores import (
+from support.on_demand_stores import (
     TUNING,
     fetched_batches,
     fetches,
@@ -15,7 +15,7 @@ from on_demand.on_demand_stores import (
     scanned,
     varied_store,
 )
-from upkeep_helpers import head_of
+from support.upkeep import head_of
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of

@@ -4,7 +4,7 @@ import io
 import json
 
 import pytest
-from on_demand_stores import TUNING, on_demand, rows, varied_store
+from support.on_demand_stores import TUNING, on_demand, rows, varied_store
 
 from bucketlog import Diverged, InvalidInput, NotRestored
 from bucketlog.api.database import checkout_of

@@ -5,9 +5,9 @@ from contextlib import nullcontext
 from itertools import islice
 
 import pytest
-from lab.planted.plants import Plant
-from lab.planted.search import before_a_release, require_caught, searches_seeds
 from msgspec.structs import replace
+from support.plant_search import before_a_release, require_caught, searches_seeds
+from support.plants import Plant
 
 from bucketlog import Unavailable
 from bucketlog.checkout.fetching import Fetching

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from on_demand_stores import TUNING, fetches, on_demand, rows, varied_store
-from upkeep_helpers import bulk_import, head_of, joined_records, records
+from support.on_demand_stores import TUNING, fetches, on_demand, rows, varied_store
+from support.upkeep import bulk_import, head_of, joined_records, records
 
 from bucketlog import Corrupt, Unavailable
 from bucketlog.api.database import checkout_of

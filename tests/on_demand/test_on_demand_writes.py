@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from on_demand.on_demand_stores import TUNING, is_fetch, on_demand, rows, scanned, varied_store
-from writer.test_line import in_own_line
+from support.interrupted_writes import in_own_line
+from support.on_demand_stores import TUNING, is_fetch, on_demand, rows, scanned, varied_store
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of

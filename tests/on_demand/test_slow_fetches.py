@@ -4,7 +4,7 @@ import asyncio
 import itertools
 
 import pytest
-from on_demand.on_demand_stores import TUNING, on_demand, scanned, varied_store
+from support.on_demand_stores import TUNING, on_demand, scanned, varied_store
 
 from bucketlog import Unavailable
 from bucketlog_lab.simulation import true_time, virtual

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from on_demand.on_demand_stores import TUNING, on_demand, varied_store
+from support.on_demand_stores import TUNING, on_demand, varied_store
 
 from bucketlog import DiskError, Diverged
 from bucketlog.local.disk import damaged

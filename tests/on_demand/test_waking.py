@@ -3,12 +3,11 @@
 import asyncio
 
 import pytest
-from maintenance.test_erasure import SECRET, files_with_secret
-from maintenance.test_erasure_during_uploads import held_at_its_parts
 from msgspec.structs import replace
-from on_demand.on_demand_stores import on_demand, rows, varied_store
-from on_demand.test_kept_runs import SHORT_TAILS, asked_by, follow, make_layer, require_same, state_of, write
-from upkeep_helpers import head_of, until
+from support.erasures import SECRET, files_with_secret, held_at_its_parts
+from support.kept_runs import SHORT_TAILS, asked_by, follow, make_layer, require_same, state_of, write
+from support.on_demand_stores import on_demand, rows, varied_store
+from support.upkeep import head_of, until
 
 from bucketlog import Diverged
 from bucketlog.api.database import checkout_of

@@ -13,8 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from promise_check.test_promise_strains import pytestmark  # noqa: F401
-from promise_check.test_promise_work import define, lines_in, outcomes
+from promise_check.job_files import define, lines_in, outcomes
+from promise_check.marks import pytestmark  # noqa: F401
 from promise_check.world import COMMAND, SEED, send, until
 
 import bucketlog

@@ -1,8 +1,6 @@
 """The five promises, judged from what real client processes sent and got back while everything failed."""
 
-import collections
 import copy
-import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
@@ -13,37 +11,11 @@ from promise_check.crowd import STRIKES, Crowd
 from promise_check.mirrored import MirroredStorm
 from promise_check.mixed import MixedStorm
 from promise_check.on_demand import OnDemandStorm
-from promise_check.storm import Storm
-from promise_check.world import IS_LARGE, SEED, World
+from promise_check.weather import SECONDS, weather
+from promise_check.world import IS_LARGE, World
 
 from bucketlog_lab.store import LocalStore
 from bucketlog_lab.store.control import StoreError
-
-MEMBERS, SECONDS = (24, int(os.environ.get("PROMISE_CHECK_SECONDS", 90))) if IS_LARGE else (6, 7)
-
-
-def weather(world, monkeypatch, seconds, kind=Storm, members=MEMBERS):
-    seed = f"{SEED} {os.environ['PYTEST_CURRENT_TEST']}" if IS_LARGE else SEED  # large storms all differ
-    storm = kind(world, seed)
-    for name, value in world.environ.items():
-        monkeypatch.setenv(name, value)
-    try:
-        calls, jobs, stuck = storm.run(members, seconds)
-    finally:
-        world.close()
-    audit = Audit(calls, jobs)
-    endings = collections.Counter(
-        f"{call['op']} {call.get('error', 'ok' if 'answer' in call else 'with no answer')}" for call in calls
-    )
-    print(f"\nseed {seed} in {world.folder}: {len(calls)} calls, {len(audit.log)} commits")
-    for counts in (storm.done, endings, collections.Counter(job[2] for job in jobs)):
-        print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
-    for rule, evidence in dict(audit.broken).items():
-        print("BROKEN", sum(rule == other for other, _ in audit.broken), rule, evidence)
-    if audit.broken or stuck:
-        pytest.fail(f"seed {seed}: broken {sorted(dict(audit.broken))}, stuck {stuck}")
-    assert endings["write ok"] >= members / 2
-    return calls, jobs
 
 
 def require_that_lies_are_caught(calls, jobs):

@@ -1,18 +1,13 @@
 """The promises while writers lag, wait in line, or write large values. Each takes minutes."""
 
-import os
-
 import pytest
+from promise_check.marks import pytestmark as pytestmark
 from promise_check.mirrored import MirroredCrowd
 from promise_check.strains import Heft, Lag, Line
-from promise_check.test_promise_storm import SECONDS, weather
-from promise_check.world import IS_LARGE, World
+from promise_check.weather import SECONDS, weather
+from promise_check.world import World
 
 from bucketlog_lab.store import LocalStore
-
-pytestmark = pytest.mark.skipif(
-    not (IS_LARGE and os.environ.get("OVERLOAD")), reason="set PROMISE_CHECK=large OVERLOAD=1"
-)
 
 
 @pytest.fixture

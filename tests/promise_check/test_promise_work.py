@@ -10,6 +10,7 @@ from decimal import Decimal
 from itertools import accumulate
 
 import pytest
+from promise_check.job_files import define, lines_in, outcomes
 from promise_check.world import COMMAND, IS_LARGE, send, until
 
 import bucketlog
@@ -17,20 +18,6 @@ from bucketlog_lab.store import Fault
 
 large_only = pytest.mark.skipif(not IS_LARGE, reason="set PROMISE_CHECK=large")
 UNTIL_GO = "until [ -e ../go ]; do echo >> ../ticks; sleep 0.05; done"
-
-
-def define(world, checkout, script, **settings):
-    world.run(checkout, "join", world.url)
-    lines = [f"{name} = {json.dumps(value)}" for name, value in {"command": ["sh", "-c", script], **settings}.items()]
-    (world.folder / checkout / "bucketlog.toml").write_text("\n".join(["[jobs.task]", *lines]))
-
-
-def lines_in(path):
-    return path.read_text().count("\n") if path.exists() else 0
-
-
-def outcomes(world, id):
-    return [attempt["outcome"] for attempt in world.one("a", "job", "show", id)["attempts"]]
 
 
 @large_only

@@ -10,7 +10,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from unittest import mock
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill
+from support.upkeep import ON_REQUEST, fill
 
 from bucketlog import Error, OutcomeUnknown
 from bucketlog_lab.simulation import virtual

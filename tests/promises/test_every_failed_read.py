@@ -5,7 +5,7 @@ import io
 from random import Random
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, joined_records, records
+from support.upkeep import ON_REQUEST, fill, joined_records, records
 
 from bucketlog import Unavailable, Unfinished
 from bucketlog_lab.simulation import virtual

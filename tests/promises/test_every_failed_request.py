@@ -11,8 +11,8 @@ from contextlib import asynccontextmanager, suppress
 from random import Random
 
 import pytest
-from compatibility.test_upgrade import released
 from compatibility.write_places import BACKUP, HOME, NEW, SMALL, describe, write_history
+from support.released_stores import released
 
 from bucketlog import NotLive, OutcomeUnknown, Unavailable, Unfinished, aio
 from bucketlog_lab.simulation import virtual

@@ -9,7 +9,7 @@ import os
 from random import Random
 
 import pytest
-from noted import noted_on
+from support.noted import noted_on
 
 from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.tuning import Tuning

@@ -5,7 +5,7 @@ import os
 from contextlib import suppress
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, head_of, joined_records, records, recover
+from support.upkeep import ON_REQUEST, fill, head_of, joined_records, records, recover
 
 from bucketlog import Corrupt, JoinRefused, Unavailable, aio
 from bucketlog.api.database import checkout_of

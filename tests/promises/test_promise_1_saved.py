@@ -4,7 +4,7 @@ import asyncio
 import shutil
 
 import pytest
-from upkeep_helpers import head_of
+from support.upkeep import head_of
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.tuning import Tuning

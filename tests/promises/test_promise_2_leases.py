@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from lease_stage import TTL, checkout_of, heartbeats, open_names, take, timed, wait_for
-from lease_turns import count_turns_that_never_overlap
+from support.lease_stage import TTL, checkout_of, heartbeats, open_names, take, timed, wait_for
+from support.lease_turns import count_turns_that_never_overlap
 
 from bucketlog import Conflict, LeaseHeld, LeaseLost, Unavailable
 from bucketlog.leases.acquire import claim

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import kept_records
+from support.upkeep import kept_records
 
 from bucketlog import Diverged, JoinRefused
 from bucketlog.tuning import Tuning

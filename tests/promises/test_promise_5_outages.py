@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import head_of
+from support.upkeep import head_of
 
 from bucketlog import NotRestored, Unavailable
 from bucketlog.tuning import Tuning

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from noted import noted_on
+from support.noted import noted_on
 
 import bucketlog
 from bucketlog import HistoryGone, InvalidInput, OutcomeUnknown, Unavailable, aio

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 
 import pytest
-from upkeep_helpers import head_of
+from support.upkeep import head_of
 from xxhash import xxh3_64_intdigest
 
 from bucketlog.protocol.encoding import expand, unpack

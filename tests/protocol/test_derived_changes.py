@@ -10,41 +10,21 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from support.proposals import INDEX, START, Records, proposed
 
 from bucketlog.protocol import conditions
 from bucketlog.protocol.budget import Budget, Cost
 from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.forejudge import Findings, Forejudgement, forejudge, without_terms
 from bucketlog.protocol.frames import Verdict, attachment_payload, encode_attachment, inline_writes
-from bucketlog.protocol.head import first_head
 from bucketlog.protocol.json_text import merge_patch
 from bucketlog.protocol.judge import Judge, RecentRounds, derive, patched
-from bucketlog.protocol.position import genesis
-from bucketlog.protocol.proposals import Proposal, RangeCheck, Request
-from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes, digest_bytes, record_hash
+from bucketlog.protocol.proposals import RangeCheck, Request
+from bucketlog.protocol.records import END, MAX_VALUE_BYTES, Writes
 from bucketlog.tuning import Tuning
 from bucketlog.writer.call.verdicts import with_effects
 
-START = genesis(bytes(16), bytes(8), 0.0)
-INDEX = first_head(START).index
 ATTACHMENT = f"lineages/{0:016}/attachments/{0:015}-{0:016}"
-
-
-class Records(dict):
-    def scan(self, start, end):
-        return ((key, *self[key]) for key in sorted(self) if start <= key < end)
-
-    def position(self, commit):
-        return replace(START, commit=commit, digest=digest_bytes(sum(record_hash(k, *e) for k, e in self.items())))
-
-    def after(self, keys, values, versions):
-        changed = Records(self | {key: (value, n) for key, value, n in zip(keys, values, versions, strict=True)})
-        return Records({key: entry for key, entry in changed.items() if entry[0] is not None})
-
-
-def proposed(request, number=0):
-    id = bytes(7) + b"\x09" + number.to_bytes(8)
-    return Proposal(id, 0, START.chain, "", replace(request, lineage=START.lineage))
 
 
 def judged(before, *requests, **options):

@@ -24,10 +24,7 @@ from bucketlog.jobs.ledger.ledger import Capabilities
 from bucketlog.leases import grants, heartbeat, notes
 from bucketlog.leases.fencing import parents
 from bucketlog.leases.watching import election, observations
-from bucketlog.local import machine_cache as pools
-from bucketlog.local import state_db as database
-from bucketlog.local import table
-from bucketlog.local import table_set as shelf
+from bucketlog.local import machine_cache, state_db, table, table_set
 from bucketlog.local.folder import Membership
 from bucketlog.local.owed import OwedRound
 from bucketlog.local.state import CopyState, ManifestRef
@@ -143,8 +140,8 @@ IN_MESSAGEPACK = {
         AT, "p", "r", AT, keep=(b"k",), snapshot="n", manifest=ManifestRef(checksum=b"c", tables_bytes=1)
     ),
     "manifest with live records": manifest.Manifest(AT, [], live=[PART], live_file=b"f"),
-    "list of tables": shelf._List(refs=[PART]),
-    "local attachments": database._Attachments(payloads={"t": b"p"}),
+    "list of tables": table_set._List(refs=[PART]),
+    "local attachments": state_db._Attachments(payloads={"t": b"p"}),
     "heartbeats seen": observations._Saved(
         boot_id="b", sightings={"t": observations.Sighting(key=b"k", version=1, etag="e", since=2.5)}
     ),
@@ -322,7 +319,7 @@ async def names_in_use(world):
     OwedRound(folder := a.machine.path / ".bucketlog").add(10**6)
     paths = {re.sub("[0-9a-f]{32}", "HEX", str(path.relative_to(folder))) for path in folder.rglob("*")}
     markers = {re.sub("[0-9a-f]+(?=-|$)", "N", key) for key in world.bucket.keys("census/")}
-    return paths | markers | {pools.DOWNLOADS, workspace.IMPORTS, a.db._checkout._access._note.name}
+    return paths | markers | {machine_cache.DOWNLOADS, workspace.IMPORTS, a.db._checkout._access._note.name}
 
 
 @virtual

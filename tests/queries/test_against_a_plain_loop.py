@@ -7,7 +7,7 @@ import plain_loop
 import pytest
 from msgspec.structs import replace
 from plain_loop import answer, exact, random_key, random_question, random_value, rows_of, spelling
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 import bucketlog
 from bucketlog.environment import Environment

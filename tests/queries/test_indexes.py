@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 from bucketlog.queries import search
 from bucketlog.queries.filters import Filter

@@ -7,7 +7,7 @@ import threading
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 import bucketlog
 from bucketlog import Corrupt, Error, InvalidInput, aio

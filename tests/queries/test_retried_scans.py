@@ -10,7 +10,7 @@ from enum import Enum
 
 import pyarrow
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 import bucketlog
 import bucketlog.aio

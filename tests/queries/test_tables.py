@@ -13,7 +13,7 @@ import pyarrow
 import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 from bucketlog import Corrupt, InvalidInput
 from bucketlog.protocol.fields import encode_decimally

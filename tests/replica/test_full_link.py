@@ -4,7 +4,7 @@ import asyncio
 import itertools
 
 import pytest
-from lease_stage import take
+from support.lease_stage import take
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes

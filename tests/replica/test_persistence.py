@@ -5,7 +5,7 @@ import errno
 from contextlib import aclosing
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import, fill, head_of, joined_records, records, until
+from support.upkeep import ON_REQUEST, bulk_import, fill, head_of, joined_records, records, until
 
 from bucketlog import DiskError, Unavailable
 from bucketlog.api.database import checkout_of

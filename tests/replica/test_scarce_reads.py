@@ -7,19 +7,13 @@ from random import Random
 from statistics import mean, median
 
 import pytest
+from support.counted_reads import counted_as_large, times_of
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.protocol.polling import Polling
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.virtual_fleet import READS_PER_S, VirtualFleet
-
-
-async def times_of(*work):
-    began = true_time()
-    await asyncio.gather(*work)
-    return began, true_time()
 
 
 def usual_gaps_s(fleet, begins, ends):
@@ -53,14 +47,6 @@ async def test_ten_thousand_checkouts_stay_under_the_read_limit_and_give_way_in_
         assert max(storm.visible_p99_s.values()) < 6 and max(throttled.visible_p99_s.values()) < 15
         assert throttled.reads_per_s.total() < 1.15 * calm.reads_per_s.total()
         assert max(each.reads_per_s["leases"] for each in (calm, storm, throttled)) < 900
-
-
-async def counted_as_large(world, **options):
-    owner = await world.start("owner", **options)
-    count = Polling(None, 5000, 10_000, world.bucket.time(), 5400)
-    await owner.run(checkout_of(owner.db).update(lambda view: count.replacing(view, "count")))
-    await owner.run(owner.db.put("k", 0))
-    return owner
 
 
 @virtual

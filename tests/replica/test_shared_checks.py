@@ -4,15 +4,12 @@ import asyncio
 from collections import Counter
 
 import pytest
-from replica.test_sharing import neighbours
+from replica.neighbours import neighbours
+from support.counted_reads import is_spare
 
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import true_time, virtual
 from bucketlog_lab.simulation.world import World
-
-
-def is_spare(key):
-    return "/segments/" in key
 
 
 async def posting_neighbours(world, count):

@@ -7,6 +7,7 @@ from collections import Counter
 from unittest import mock
 
 import pytest
+from replica.neighbours import neighbours
 
 from bucketlog import Diverged, Unavailable
 from bucketlog.api.database import checkout_of
@@ -18,19 +19,6 @@ from bucketlog_lab.simulation.loop import true_time
 from bucketlog_lab.simulation.world import World
 
 PACE_S = Tuning().quickest_poll_s
-
-
-async def neighbours(world, count, **options):
-    """Checkouts of one machine, each kept awake, and a writer elsewhere."""
-    writer, nodes = await world.start("writer", follow=False), []
-    for number in range(count):
-        if number:
-            world.machine(f"m{number}").beside(world.machine("m0"))
-        world.machine(f"m{number}").with_cache()
-        nodes.append(node := await world.start(f"m{number}", **options))
-        node.watching = node.spawn(anext(node.db.watch("never")))
-    await asyncio.sleep(3)
-    return writer, nodes
 
 
 def polls_since(world, moment):

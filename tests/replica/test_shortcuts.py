@@ -5,13 +5,11 @@ from statistics import median
 from unittest.mock import AsyncMock, patch
 
 import pytest
-from copies.test_head_from_before_a_collection import go_on
-from copies.test_rival_rounds import in_step
-from mirror.mirror_world import founder, watcher
-from mirror.test_mirror_inbox import combiner_and_writers
-from replica.test_shared_checks import is_spare
-from upkeep_helpers import head_of, until
-from waiting import until_async
+from support.counted_reads import is_spare
+from support.lost_heads import go_on, in_step
+from support.mirror_world import combiner_and_writers, founder, watcher
+from support.upkeep import head_of, until
+from support.waiting import until_async
 
 from bucketlog import OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of

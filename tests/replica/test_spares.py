@@ -7,7 +7,7 @@ from random import Random
 from unittest.mock import AsyncMock
 
 import pytest
-from upkeep_helpers import (
+from support.upkeep import (
     ON_REQUEST,
     Scribbler,
     fill,

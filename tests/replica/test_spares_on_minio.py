@@ -3,15 +3,14 @@
 import uuid
 
 import pytest
-from bucket.scripted_server import ScriptedServer, reply
-from bucket.test_s3_new_replication import Route
+from support.scripted_server import Route, ScriptedServer, reply
 
 import bucketlog
 
 
 @pytest.mark.parametrize("cause", ["head is deleted", "the disk stalls"])
 def test_a_second_swap_of_one_version_loses_no_saved_write(minio, tmp_path, monkeypatch, cause):
-    from minio_server import s3_client
+    from support.minio_server import s3_client
 
     prefix, route, held = uuid.uuid4().hex, Route(minio), []
     url, s3, head = minio.url(prefix), s3_client(minio.environ()), {"Bucket": minio.bucket, "Key": f"{prefix}/head"}

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from replica.test_scarce_reads import counted_as_large, times_of
+from support.counted_reads import counted_as_large, times_of
 
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Hint

@@ -7,9 +7,9 @@ from random import Random
 from statistics import median
 
 import pytest
-from copies.places import HOME, NEW, recover_to, start_at
-from spare_helpers import older_put, older_store
-from upkeep_helpers import fill, head_of, joined_records, recover
+from support.places import HOME, NEW, recover_to, start_at
+from support.spares import older_put, older_store
+from support.upkeep import fill, head_of, joined_records, recover
 
 from bucketlog import Error, OutcomeUnknown, Unavailable, Unfinished
 from bucketlog.protocol import names

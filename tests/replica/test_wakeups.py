@@ -5,7 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog.wakeups import Wakeups

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, Scribbler, bulk_import, fill, head_of, joined_records, records, recover
+from support.upkeep import ON_REQUEST, Scribbler, bulk_import, fill, head_of, joined_records, records, recover
 
 from bucketlog import Conflict
 from bucketlog_lab.simulation import VirtualBucket, virtual

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST, Scribbler, bulk_import, fill, head_of, joined_records, records, until
+from support.upkeep import ON_REQUEST, Scribbler, bulk_import, fill, head_of, joined_records, records, until
 
 from bucketlog import Conflict, LeaseHeld, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.leases.fencing.fences import ambient_fences

@@ -3,7 +3,7 @@
 from random import Random
 
 import pytest
-from upkeep_helpers import ON_REQUEST, bulk_import
+from support.upkeep import ON_REQUEST, bulk_import
 
 from bucketlog.api.database import checkout_of
 from bucketlog.resets.preview import undone_by_rewind

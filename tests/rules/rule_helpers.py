@@ -3,7 +3,7 @@ import io
 import json
 
 from msgspec.structs import replace
-from upkeep_helpers import ON_REQUEST
+from support.upkeep import ON_REQUEST
 
 ISSUE = {
     "type": "object",

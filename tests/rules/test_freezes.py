@@ -3,9 +3,9 @@
 import asyncio
 
 import pytest
-from maintenance.expiry_helpers import set_keeps
 from rule_helpers import OPEN, SMALL, WAYS, contents, others, overtaken
-from upkeep_helpers import at_amazon
+from support.expiry import set_keeps
+from support.upkeep import at_amazon
 
 from bucketlog import Frozen, InvalidInput
 from bucketlog_lab.simulation import virtual

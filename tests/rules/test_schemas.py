@@ -10,8 +10,8 @@ from unittest import mock
 
 import msgspec
 import pytest
-from narrow.narrow_stores import OWN, busy_store, is_on
 from rule_helpers import BAD, ISSUE, OPEN, SMALL, WAYS, contents, others, overtaken, set_schemas
+from support.narrow_stores import OWN, busy_store, is_on
 
 from bucketlog import Forbidden, Frozen, InvalidInput
 from bucketlog.api.database import checkout_of

@@ -3,10 +3,9 @@
 import asyncio
 
 import pytest
-from maintenance.test_erasure import SECRET, files_with_secret, objects_with_secret
-from maintenance.test_erasure_during_uploads import held_at_its_parts
-from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, with_a_base
-from upkeep_helpers import Scribbler, bulk_import, head_of, joined_records, records, until
+from support.erasures import SECRET, files_with_secret, held_at_its_parts, objects_with_secret
+from support.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, with_a_base
+from support.upkeep import Scribbler, bulk_import, head_of, joined_records, records, until
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of

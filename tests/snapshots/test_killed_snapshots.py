@@ -8,8 +8,8 @@ from pathlib import Path
 from random import Random
 
 import pytest
-from maintenance.test_erasure import SECRET, files_with_secret, holds_secret
-from waiting import until
+from support.erasures import SECRET, files_with_secret, holds_secret
+from support.waiting import until
 
 import bucketlog
 from bucketlog_lab.store import Fault

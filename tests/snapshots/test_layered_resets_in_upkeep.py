@@ -4,8 +4,8 @@ import asyncio
 from random import Random
 
 import pytest
-from snapshots.layered_stores import LAYERED, add_layers, newest_manifest, with_a_base
-from upkeep_helpers import ON_REQUEST, at_amazon, bulk_import, head_of, joined_records, records, recover
+from support.layered_stores import LAYERED, add_layers, newest_manifest, with_a_base
+from support.upkeep import ON_REQUEST, at_amazon, bulk_import, head_of, joined_records, records, recover
 
 from bucketlog.local.merge import merge, without_deletions
 from bucketlog.tuning import Tuning

@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 from msgspec.structs import replace
-from snapshots.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, newest_manifest, with_a_base
-from upkeep_helpers import at_amazon, fill, head_of, joined_records, records, recover, until
+from support.layered_stores import LAYERED, LAYERED_UNASKED, add_layers, newest_manifest, with_a_base
+from support.upkeep import at_amazon, fill, head_of, joined_records, records, recover, until
 
 from bucketlog import Corrupt
 from bucketlog.local.merge import cut, merge, without_deletions

@@ -3,8 +3,8 @@
 import asyncio
 
 from msgspec.structs import replace
-from snapshots.layered_stores import LAYERED_UNASKED, with_a_base
-from upkeep_helpers import fill, head_of, joined_records, records, until
+from support.layered_stores import LAYERED_UNASKED, with_a_base
+from support.upkeep import fill, head_of, joined_records, records, until
 
 from bucketlog.api.database import checkout_of
 from bucketlog.leases.acquire import acquire

@@ -1,7 +1,7 @@
 """`verify --bucket` also checks the objects that `head` does not name."""
 
 import pytest
-from upkeep_helpers import ON_REQUEST, fill, spares_in
+from support.upkeep import ON_REQUEST, fill, spares_in
 
 from bucketlog import Corrupt, JobDefinition
 from bucketlog.protocol.names import TRAIL

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from waiting import until
+from support.waiting import until
 
 BUCKETLOG = str(Path(sys.executable).with_name("bucketlog"))
 # `sh tick NAME` notes its pid, and then that it runs, for as long as it does. It logs the signals that it can catch.

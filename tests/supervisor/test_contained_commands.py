@@ -12,8 +12,8 @@ from pathlib import Path
 
 import pytest
 from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
-from namespaces import in_namespaces
-from waiting import until
+from support.namespaces import in_namespaces
+from support.waiting import until
 
 import bucketlog
 from bucketlog import aio, environment, errors

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from command_stage import AS_ON_MACOS, BUCKETLOG, ESCAPE_ALL, ESCAPES, Stage, is_alive, is_stopped, parent_of
-from waiting import until
+from support.waiting import until
 
 import bucketlog
 from bucketlog.environment import Environment

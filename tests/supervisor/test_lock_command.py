@@ -11,7 +11,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
-from waiting import readable, until
+from support.waiting import readable, until
 
 import bucketlog
 from bucketlog_lab.store import Fault

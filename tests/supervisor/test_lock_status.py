@@ -8,7 +8,7 @@ from pathlib import Path
 
 import bucketlog
 from bucketlog.errors import NotRestored
-from bucketlog.leases.holding import held_lease as holder
+from bucketlog.leases.holding import held_lease
 
 
 def lock(folder, script, **variables):
@@ -34,5 +34,5 @@ def test_a_release_that_fails_for_any_reason_only_warns(url, tmp_path, monkeypat
 
     bucketlog.init(url, tmp_path)
     with bucketlog.open(tmp_path) as db, db.lease("x"):
-        monkeypatch.setattr(holder, "closing", gone)
+        monkeypatch.setattr(held_lease, "closing", gone)
     assert "could not release the lease 'x'" in caplog.text

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from command_stage import is_stopped
-from waiting import until
+from support.waiting import until
 
 from bucketlog.supervisor.watchdog import family
 

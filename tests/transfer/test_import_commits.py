@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
-from transfer_helpers import TINY, contents, leftovers, lines_of, numbered
+from transfer.transfer_helpers import TINY, contents, leftovers, lines_of, numbered
 
 from bucketlog import DiskError, InvalidInput, LeaseLost, Unavailable
 from bucketlog.transfer import sorting

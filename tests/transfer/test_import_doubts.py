@@ -9,8 +9,7 @@ import threading
 from contextlib import suppress
 
 import pytest
-from test_import_parsing import imported
-from transfer_helpers import TINY, lines_of, numbered
+from transfer.transfer_helpers import TINY, imported, lines_of, numbered
 
 import bucketlog
 from bucketlog import InvalidInput, aio

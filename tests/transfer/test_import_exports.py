@@ -5,8 +5,7 @@ import io
 import json
 
 import pytest
-from test_import_parsing import imported
-from transfer_helpers import TINY, contents
+from transfer.transfer_helpers import TINY, contents, imported
 
 from bucketlog import InvalidInput
 from bucketlog.tuning import Tuning

@@ -9,7 +9,7 @@ import json
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from transfer_helpers import TINY, contents, leftovers, lines_of
+from transfer.transfer_helpers import TINY, contents, imported, lines_of
 
 from bucketlog import InvalidInput
 from bucketlog.protocol.documents import MAX_KEY_BYTES, MAX_NESTING, MAX_VALUE_BYTES
@@ -41,24 +41,6 @@ SAVED_AS = {
 @pytest.fixture(params=[Tuning(), TINY], ids=["whole", "chunked"])
 def tuning(request):
     return request.param
-
-
-def imported(source, tuning=None, **options):
-    """The store's records afterwards. A refusal must leave no commit and no scratch file."""
-
-    async def story():
-        with World(tuning=tuning) as world:
-            a = await world.start("a")
-            try:
-                await a.db.import_file(io.BytesIO(source) if isinstance(source, bytes) else source, **options)
-            except InvalidInput:
-                assert (await a.db.sync()).commit == 0
-                raise
-            finally:
-                assert leftovers(a.machine.path) == []
-            return await contents((await world.start("b")).db)
-
-    return run(story())
 
 
 @pytest.mark.parametrize("form", SAVED_AS)

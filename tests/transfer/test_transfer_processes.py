@@ -9,7 +9,7 @@ import sys
 import threading
 
 import pytest
-from transfer_helpers import leftovers, lines_of, numbered
+from transfer.transfer_helpers import leftovers, lines_of, numbered
 
 import bucketlog
 from bucketlog import DiskError, InvalidInput

@@ -1,6 +1,10 @@
+import io
 import json
 
+from bucketlog import InvalidInput
 from bucketlog.tuning import Tuning
+from bucketlog_lab.simulation import run
+from bucketlog_lab.simulation.world import World
 
 # A few lines make several chunks, more runs than are merged at once, and a snapshot.
 TINY = Tuning(
@@ -30,3 +34,21 @@ async def contents(db):
 
 def leftovers(checkout):
     return [*checkout.glob(".bucketlog/imports/*"), *checkout.glob(".bucketlog/shelves/*/*.note")]
+
+
+def imported(source, tuning=None, **options):
+    """The store's records afterwards. A refusal must leave no commit and no scratch file."""
+
+    async def story():
+        with World(tuning=tuning) as world:
+            a = await world.start("a")
+            try:
+                await a.db.import_file(io.BytesIO(source) if isinstance(source, bytes) else source, **options)
+            except InvalidInput:
+                assert (await a.db.sync()).commit == 0
+                raise
+            finally:
+                assert leftovers(a.machine.path) == []
+            return await contents((await world.start("b")).db)
+
+    return run(story())

@@ -1,50 +1,18 @@
 """A writer whose link cannot carry the log is told its verdicts, and its reads wait for them."""
 
 import asyncio
-from contextlib import asynccontextmanager
 
 import pytest
+from support.lagging_writers import LAG_S, WINDOW_ROUNDS, behind, keep_writing, promptly
 
 from bucketlog import Conflict, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import VirtualBucket, virtual
-from bucketlog_lab.simulation.loop import true_time
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
-LAG_S = 20
-WINDOW_ROUNDS = 64
 SECRET = "hunter2-7f3a9c51"
-
-
-async def keep_writing(node):
-    while True:
-        await node.db.put(node.name, node.env.random.randbytes(300).hex())
-        await asyncio.sleep(0.3)
-
-
-@asynccontextmanager
-async def behind(lag_s=LAG_S, **options):
-    """Three near writers keep the log busy, and each download of the far one takes that long."""
-    with World(tuning=Tuning(window_rounds=WINDOW_ROUNDS), bucket=VirtualBucket(profile="s3")) as world:
-        world.bucket.distances_s["far"] = 0.2
-        world.near = [await world.start(f"near{n}") for n in range(3)]
-        far = await world.start("far", **options)
-        await far.run(far.db.commit(put={"n": 1, "old/a": 1, "old/b": 1}))
-        world.load = [node.spawn(keep_writing(node)) for node in world.near]
-        await asyncio.sleep(3)
-        world.link = world.bucket.inject("drip_body", "GET", client="far", seconds=lag_s, spared_bytes=1024)
-        await asyncio.sleep(3)
-        yield world, far
-
-
-async def promptly(node, call, within_s=2):
-    began_at = true_time()
-    try:
-        return await node.run(call)
-    finally:
-        assert true_time() - began_at < within_s
 
 
 def stop_load(world):

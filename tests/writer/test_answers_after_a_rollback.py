@@ -4,7 +4,7 @@ import asyncio
 from contextlib import asynccontextmanager
 
 import pytest
-from writer.test_answers import LAG_S, behind, keep_writing, promptly
+from support.lagging_writers import LAG_S, behind, keep_writing, promptly
 
 from bucketlog import Diverged, Error
 from bucketlog.api.database import checkout_of

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 from msgspec.structs import replace
+from support.crowds import front, s3_world, start_writers, the_combiner, total
 
 from bucketlog import Error, OutcomeUnknown
 from bucketlog.api.database import checkout_of
@@ -14,36 +15,8 @@ from bucketlog.protocol.frames import Draft
 from bucketlog.protocol.head import CombinerInfo, HeadBytes
 from bucketlog.tuning import Tuning
 from bucketlog.writer.round.builder import RoundBuilder
-from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
-
-
-def s3_world(tuning=None, seed=0):
-    return World(seed, tuning, VirtualBucket(seed, profile="s3"))
-
-
-def front(world):
-    return HeadBytes(world.bucket.read("head")).header
-
-
-async def start_writers(world, count, commits):
-    """Each adds to one key, and gives the commit numbers that it was told."""
-    nodes = [await world.start(f"m{n}") for n in range(count)]
-
-    async def write(node):
-        return [(await node.db.commit(add={"n": 1})).commit for _ in range(commits)]
-
-    return nodes, [node.spawn(write(node)) for node in nodes]
-
-
-async def the_combiner(nodes):
-    while not (combining := [node for node in nodes if node.db.is_combining]):
-        await asyncio.sleep(0.01)
-    return combining[0]
-
-
-async def total(world):
-    return (await (await world.start("reader", max_staleness=0)).db.get("n")).value
 
 
 def test_delta_rs_many_writers_are_each_saved_once_with_few_requests():

@@ -5,19 +5,25 @@ import gc
 from contextlib import suppress
 
 import pytest
-from listening import start_listening
 from msgspec.structs import replace
-from upkeep_helpers import spares_in
-from writer.test_combining import front, s3_world, start_writers, the_combiner, total
-from writer.test_shared_posts import one_machines_crowd
+from support.crowds import (
+    front,
+    leave_posts,
+    note_heads,
+    one_machines_crowd,
+    s3_world,
+    start_writers,
+    the_combiner,
+    total,
+)
+from support.listening import start_listening
+from support.upkeep import spares_in
 
 from bucketlog.api.database import checkout_of
 from bucketlog.errors import Corrupt
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
-from bucketlog.protocol.records import Writes
 from bucketlog.protocol.segments import decode_outline
 from bucketlog.recovery.salvage import rounds_in
 from bucketlog.tuning import Tuning
@@ -25,22 +31,6 @@ from bucketlog.writer.inbox import listener
 from bucketlog.writer.policy import timing
 from bucketlog.writer.policy.vocabulary import InboxMode
 from bucketlog_lab.simulation import virtual
-
-
-def leave_posts(world, count, each=1):
-    """From writers that never look for their verdicts."""
-    at, random = front(world).position, world.machine("gone").new_node().env.random
-    for writer in range(count):
-        request = Request(Writes([b"left/%d" % writer], [b"1"]), lineage=at.lineage)
-        entries = [Proposal(new_id(at.round, 500, random), at.round, at.chain, "", request) for _ in range(each)]
-        post = Post(b"w%d" % writer, world.bucket.time() + 60, entries)
-        world.bucket.write(names.new_post(at.round, entries[0].id, 1, random), post.encode(at))
-
-
-def note_heads(world):
-    heads = []
-    world.bucket.on_write = lambda key, body: key == names.HEAD and heads.append(HeadBytes(body).header)
-    return heads
 
 
 @virtual

@@ -3,9 +3,7 @@
 import asyncio
 
 import pytest
-from writer.test_combining import front, s3_world, the_combiner, total
-from writer.test_crowds import note_heads
-from writer.test_shared_posts import write
+from support.crowds import front, note_heads, s3_world, the_combiner, total, write
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names

@@ -3,8 +3,7 @@
 import asyncio
 
 import pytest
-from writer.test_combining import front, s3_world, start_writers, the_combiner, total
-from writer.test_crowds import leave_posts
+from support.crowds import front, leave_posts, s3_world, start_writers, the_combiner, total
 
 from bucketlog.protocol import names
 from bucketlog.writer import driver

@@ -9,9 +9,16 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from noted import noted_on
-from waiting import until_async
-from writer.held_swap import PLACES, value_after_ctrl_c
+from support.held_swap import PLACES, value_after_ctrl_c
+from support.interrupted_writes import (
+    TOGETHER,
+    beside_a_combiner,
+    gathered,
+    gathered_with_errors,
+    grouped,
+    in_turn,
+)
+from support.noted import noted_on
 
 import bucketlog
 from bucketlog import Conflict, DiskError, HistoryGone, OutcomeUnknown, Unavailable, aio
@@ -27,58 +34,6 @@ from bucketlog.writer.call import naming, unsettled
 from bucketlog.writer.call.packing import Packer
 from bucketlog_lab.simulation import VirtualBucket, virtual
 from bucketlog_lab.simulation.world import World
-
-
-async def beside_a_combiner(world):
-    async def write(db):
-        while True:
-            await db.add("n")
-
-    others = [await world.start(f"m{n}") for n in range(4)]
-    node = await world.start("a", timeout=5, max_staleness=0)
-    for other in others:
-        other.spawn(write(other.db))
-    await asyncio.sleep(2)
-    await until_async(lambda: any(other.db.is_combining for other in others), limit_s=1, every_s=0.01)
-    return node
-
-
-async def in_turn(*works):
-    for work in works:
-        await work()
-
-
-async def gathered(*works):
-    await asyncio.gather(asyncio.sleep(1e6), *(work() for work in works))
-
-
-async def gathered_with_errors(*works):
-    await asyncio.gather(*(work() for work in works), return_exceptions=True)
-
-
-async def grouped(*works):
-    async with asyncio.TaskGroup() as group:
-        for work in works:
-            group.create_task(work())
-
-
-async def waited_for(*works):
-    await asyncio.wait_for(gathered(*works), 1000)
-
-
-async def gathered_waits(*works):
-    await asyncio.gather(*(asyncio.wait_for(work(), 1000) for work in works))
-
-
-async def gathered_groups(*works):
-    await asyncio.gather(*(grouped(work) for work in works))
-
-
-async def nested_groups(*works):
-    await grouped(lambda: grouped(*works[:1]), lambda: gathered_with_errors(*works[1:]))
-
-
-TOGETHER = [gathered, gathered_with_errors, grouped, waited_for, gathered_waits, gathered_groups, nested_groups]
 
 
 async def saved_commits(db, ids):

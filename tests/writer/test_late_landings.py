@@ -6,8 +6,8 @@ import os
 from contextlib import suppress
 
 import pytest
-from copies.test_left_out import idle
-from writer.test_starved_transactions import repeat
+from support.busy_transactions import repeat
+from support.lost_heads import idle
 
 from bucketlog import Conflict, DiskError, Error, OutcomeUnknown
 from bucketlog.api.database import checkout_of

@@ -6,9 +6,10 @@ from random import Random
 import msgspec
 import pytest
 from msgspec.structs import replace
-from protocol.test_derived_changes import INDEX, START, Records, proposed
-from writer.test_starved_transactions import repeat
-from writer.test_windows import beside_two_writers, burst, narrow_uplink, put_behind_a_slow_post
+from support.busy_transactions import repeat
+from support.interrupted_writes import in_own_line
+from support.lagging_writers import beside_two_writers, burst, narrow_uplink, put_behind_a_slow_post
+from support.proposals import INDEX, START, Records, proposed
 
 from bucketlog import Conflict, Error, Unavailable
 from bucketlog.protocol.documents import build_request
@@ -361,11 +362,6 @@ async def test_a_submission_whose_rival_is_deleted_goes_again_only_if_no_write_h
     assert isinstance(end, Unavailable) if is_followed else end.created
     await rival.run(rival.db.sync())
     assert (await rival.run(rival.db.jobs.show("a")) is None) == is_followed
-
-
-async def in_own_line(db, call):
-    with db.line():
-        return await call
 
 
 @pytest.mark.parametrize("has_own_line", [False, True])

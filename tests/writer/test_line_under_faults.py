@@ -7,8 +7,8 @@ from itertools import combinations, count
 from random import Random
 
 import pytest
-from writer.test_starved_transactions import repeat
-from writer.test_windows import beside_two_writers
+from support.busy_transactions import repeat
+from support.lagging_writers import beside_two_writers
 
 from bucketlog import Conflict
 from bucketlog.tuning import Tuning

@@ -1,7 +1,7 @@
 """An exception that interrupts a call has a note on each of its writes that may be saved."""
 
 import pytest
-from noted import noted_on
+from support.noted import noted_on
 
 from bucketlog.writer.call.naming import naming_writes
 from bucketlog_lab.simulation import virtual

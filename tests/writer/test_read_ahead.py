@@ -5,8 +5,8 @@ from contextlib import suppress
 from random import Random
 
 import pytest
-from maintenance.test_erasure import SECRET, files_with_secret
-from upkeep_helpers import ON_REQUEST
+from support.erasures import SECRET, files_with_secret
+from support.upkeep import ON_REQUEST
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of

@@ -6,8 +6,8 @@ import os
 from random import Random
 
 import pytest
-from minio_server import s3_client
 from msgspec.structs import replace
+from support.minio_server import s3_client
 
 from bucketlog import aio
 from bucketlog.bucket.interface import Hint, Unknown

@@ -4,8 +4,8 @@ import asyncio
 import json
 
 import pytest
-from docs.format_reader import read_store, section_bodies, section_id
-from mirror.mirror_world import KEY, founder, watcher
+from support.format_reader import read_store, section_bodies, section_id
+from support.mirror_world import KEY, founder, watcher
 
 from bucketlog import InvalidInput
 from bucketlog.api.database import checkout_of

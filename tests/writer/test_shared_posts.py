@@ -6,7 +6,7 @@ import select
 from statistics import mean
 
 import pytest
-from writer.test_combining import front, s3_world, the_combiner, total
+from support.crowds import front, one_machines_crowd, s3_world, the_combiner, total, write
 
 from bucketlog import Unavailable
 from bucketlog.errors import Corrupt, OutcomeUnknown
@@ -22,22 +22,6 @@ from bucketlog_lab.simulation.loop import running_loop
 def small_crowds(monkeypatch):
     monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
     monkeypatch.setattr(timing, "_CARRYING_CROWD", 4)
-
-
-async def one_machines_crowd(world, count=10):
-    for n in range(1, count):
-        world.machine(f"m{n}").beside(world.machine("m0"))
-    return [await world.start(f"m{n}") for n in range(count)]
-
-
-async def write(db, commits):
-    """Gives the longest wait."""
-    longest_s = 0.0
-    for _ in range(commits):
-        began_at = running_loop().time()
-        await db.commit(add={"n": 1})
-        longest_s = max(longest_s, running_loop().time() - began_at)
-    return longest_s
 
 
 def note_objects(world):

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 from msgspec.structs import replace
-from writer.test_starvation import keep_writing, s3_world, start, timed
+from writer.timed_writers import keep_writing, s3_world, start, timed
 
 from bucketlog.protocol.forejudge import Findings
 from bucketlog.protocol.head import HeadBytes

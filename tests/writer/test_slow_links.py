@@ -3,8 +3,9 @@
 import asyncio
 
 import pytest
+from support.lagging_writers import longest_wait_of_ten_writers
 
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 
 
@@ -28,21 +29,3 @@ async def test_a_far_writer_that_keeps_winning_lets_the_others_through():
 @pytest.mark.parametrize("seed", range(3))
 def test_writers_on_slow_links_keep_their_bound_in_a_store_that_waits(seed, readers_wait):
     assert longest_wait_of_ten_writers(seed, 1.2, readers_wait) < 3 + 12 * 1.26
-
-
-@virtual
-async def longest_wait_of_ten_writers(seed, distance_s, readers_wait):
-    async def write(node):
-        for _ in range(5):
-            began_at = true_time()
-            await node.db.commit(add={"n": 1})
-            waits.append(true_time() - began_at)
-
-    with World(seed) as world:
-        world.bucket.profile, world.bucket.is_behind_proxy, waits = "s3", True, []
-        (await world.start("founder")).crash()
-        world.bucket.is_behind_proxy = readers_wait
-        nodes = [await world.start(f"far{n}", timeout=120) for n in range(10)]
-        world.bucket.distances_s |= {node.name: distance_s for node in nodes}
-        await asyncio.gather(*(node.spawn(write(node)) for node in nodes))
-        return max(waits)

@@ -4,9 +4,9 @@ import asyncio
 import itertools
 import json
 from contextlib import suppress
-from random import Random
 
 import pytest
+from writer.timed_writers import keep_writing, s3_world, start, timed
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
@@ -15,44 +15,15 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import attachment_writes
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import VirtualBucket, virtual
+from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.liveness import longest_wait
 from bucketlog_lab.simulation.loop import true_time
-from bucketlog_lab.simulation.world import World
 
 SMALL_IS_LARGE = Tuning(large_keys=20, import_commit_bytes=0, import_commit_share=0)
 
 
-def s3_world(tuning=None, seed=0):
-    return World(seed, tuning, VirtualBucket(seed, profile="s3"))
-
-
 def header(world):
     return HeadBytes(world.bucket.read("head")).header
-
-
-async def start(world, name, distance_s=0.0, **options):
-    world.bucket.distances_s[name] = distance_s
-    return await world.start(name, **options)
-
-
-async def timed(work):
-    began = true_time()
-    await work
-    return true_time() - began
-
-
-def keep_writing(node, pause_s=0.0, key=None):
-    """Gives the list to which each write's wait is added."""
-    waits, random = [], Random(node.name)
-
-    async def write():
-        for n in itertools.count():
-            waits.append(await timed(node.db.put(key(n) if key else node.name, n)))
-            await asyncio.sleep(pause_s and random.expovariate(1 / pause_s))
-
-    node.spawn(write())
-    return waits
 
 
 def median(waits):

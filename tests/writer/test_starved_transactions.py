@@ -1,9 +1,9 @@
 """With a healthy bucket, a transaction gets through, or is refused only at its timeout."""
 
 import asyncio
-from itertools import count
 
 import pytest
+from support.busy_transactions import repeat, summing_up
 
 from bucketlog import Conflict
 from bucketlog.api.database import checkout_of
@@ -20,26 +20,8 @@ def world():
         yield world
 
 
-def repeat(node, write, gap_s=0):
-    async def repeating():
-        for n in count():
-            await write(node.db, n)
-            await asyncio.sleep(gap_s)
-
-    return node.spawn(repeating())
-
-
 def increment(tx):
     tx.add("n", 1)
-
-
-def summing_up(keys, seconds):
-    async def sum_up(tx):
-        versions = [tx.get(key).version for key in keys]
-        await asyncio.sleep(seconds)
-        tx.put("summary", sum(versions))
-
-    return sum_up
 
 
 @virtual

@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from writer.test_stopped_loops import both_databases, step
+from support.interrupted_writes import both_databases, step
 
 from bucketlog import Conflict
 from bucketlog.replica.replica import Replica

@@ -8,9 +8,9 @@ import threading
 from contextlib import contextmanager, suppress
 
 import pytest
-import uvloop
-from noted import noted_on
-from writer.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
+from support.held_swap import PLACES, about_to_write, at_first_swap, value_after_ctrl_c
+from support.interrupted_writes import LOOPS, both_databases, ctrl_c_at_first_swap, step
+from support.noted import noted_on
 
 import bucketlog
 from bucketlog import Conflict, LeaseLost, OutcomeUnknown, Unavailable, aio, threads
@@ -18,23 +18,6 @@ from bucketlog.leases.fencing import releases
 from bucketlog.replica.replica import Replica
 from bucketlog.writer.call import calls
 from bucketlog_lab.store import Fault
-
-LOOPS = {"asyncio": asyncio.new_event_loop, "uvloop": uvloop.new_event_loop}
-
-
-@contextmanager
-def both_databases(url, folder, new_loop=asyncio.new_event_loop, **blocking_options):
-    """Gives a loop that is not running, a database of that loop, and a blocking one of the same checkout."""
-
-    async def opened():
-        return await aio.open(folder, max_staleness=0)
-
-    bucketlog.init(url, folder)
-    with asyncio.Runner(loop_factory=new_loop) as runner, bucketlog.open(folder, 0, **blocking_options) as blocking:
-        db = runner.run(opened())
-        yield runner.get_loop(), db, blocking
-        runner.run(db.close())
-    assert not [run for run in calls._runs.values() if run.folder.parent == folder]
 
 
 @contextmanager
@@ -47,21 +30,6 @@ def second_loop(folder):
     with asyncio.Runner() as runner:
         yield runner.get_loop(), (db := runner.run(opened()))
         runner.run(db.close())
-
-
-def step(loop, count=1):
-    for _ in range(count):
-        loop.call_soon(loop.stop)
-        loop.run_forever()
-
-
-def ctrl_c_at_first_swap(monkeypatch, loop, work):
-    """Gives the task that it has left, and the interruption."""
-    task = loop.create_task(work)
-    at_first_swap(monkeypatch, loop, lambda: signal.raise_signal(signal.SIGINT))
-    with pytest.raises(KeyboardInterrupt) as ended:
-        loop.run_until_complete(task)
-    return task, ended.value
 
 
 @pytest.mark.parametrize("place", PLACES)

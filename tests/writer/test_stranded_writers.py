@@ -3,8 +3,8 @@
 import asyncio
 
 import pytest
-from on_demand.on_demand_stores import on_demand, rows
-from writer.test_starved_transactions import repeat
+from support.busy_transactions import repeat
+from support.on_demand_stores import on_demand, rows
 
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.bucket import Downlink

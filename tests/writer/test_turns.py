@@ -3,7 +3,7 @@
 import asyncio
 
 import pytest
-from writer.test_starvation import keep_writing, s3_world, timed
+from writer.timed_writers import keep_writing, s3_world, timed
 
 from bucketlog.protocol import names
 from bucketlog.tuning import Tuning

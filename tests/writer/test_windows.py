@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from lease_stage import take
-from writer.test_starved_transactions import repeat
+from support.lagging_writers import beside_two_writers, burst, narrow_uplink, put_behind_a_slow_post
+from support.lease_stage import take
 
 from bucketlog_lab.simulation import true_time, virtual
-from bucketlog_lab.simulation.bucket import Downlink
 from bucketlog_lab.simulation.world import World
 
 
@@ -15,19 +14,6 @@ from bucketlog_lab.simulation.world import World
 def world():
     with World() as world:
         yield world
-
-
-async def beside_two_writers(world):
-    laptop = await world.start("laptop")
-    for name in "ab":
-        repeat(await world.start(name), lambda db, n: db.put("team", n), 0.5)
-    await asyncio.sleep(4)
-    await laptop.run(laptop.db.put("first", 1))
-    return laptop
-
-
-def burst(world, node, count):
-    return [node.spawn(node.db.put(f"k/{n}", world.bucket.random.randbytes(10_000).hex())) for n in range(count)]
 
 
 @pytest.mark.parametrize("delay_s", [1.8, 3])
@@ -48,14 +34,6 @@ async def test_slow_answers_to_gets_do_not_keep_a_holder_behind_on_a_wide_link(w
     began_at = true_time()
     await holder.run(holder.db.sync())
     assert true_time() - began_at < 30
-
-
-def narrow_uplink(node):
-    async def put_slowly(key, body, **options):
-        await uplink.carry(len(body), node.bucket.traffic)
-        return await put(key, body, **options)
-
-    uplink, put, node.bucket.put = Downlink(600_000), node.bucket.put, put_slowly
 
 
 @virtual
@@ -90,15 +68,6 @@ async def test_a_small_put_waits_its_turn_behind_a_burst(world, options):
     done = await laptop.run(laptop.db.put("done", 1, **options))
     passed = sum(saved.commit > done.commit for saved in await asyncio.gather(*puts))
     assert not passed
-
-
-async def put_behind_a_slow_post(world, first_key, second_key):
-    laptop = await beside_two_writers(world)
-    slow = world.bucket.inject("latency", "PUT", client="laptop", seconds=0.8)
-    first = laptop.spawn(laptop.db.put(first_key, "first"))
-    await asyncio.sleep(0.2)
-    world.bucket.heal(slow)
-    return await asyncio.gather(first, laptop.spawn(laptop.db.put(second_key, "second")))
 
 
 @virtual

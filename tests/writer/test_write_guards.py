@@ -6,9 +6,9 @@ import math
 from random import Random
 
 import pytest
-from listening import start_listening, waiting_at
 from msgspec.structs import replace
-from noted import noted_on
+from support.listening import start_listening, waiting_at
+from support.noted import noted_on
 
 from bucketlog import Conflict, InvalidInput, LeaseLost, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import lab_members
 import pytest
-from waiting import readable
+from support.waiting import readable
 
 from bucketlog_lab.fleet import Fleet, FleetError, Hosts
 from bucketlog_lab.store import StoreControl

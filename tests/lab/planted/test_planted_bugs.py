@@ -1,8 +1,8 @@
 """The simulation must catch each planted bug, by a search of seeds, and must pass that seed without the bug."""
 
 import pytest
-from lab.planted.plants import PLANTS
-from lab.planted.search import before_a_release, require_caught, searches_seeds
+from support.plant_search import before_a_release, require_caught, searches_seeds
+from support.plants import PLANTS
 
 MOST_SEEDS = 100  # any change of timing reshuffles them, so aim each plant until one seed in six or more catches it
 

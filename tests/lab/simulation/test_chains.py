@@ -3,7 +3,7 @@
 import os
 from collections import Counter
 
-from lab.planted.search import searches_seeds
+from support.plant_search import searches_seeds
 
 from bucketlog.recovery.left_out import LeftOut
 from bucketlog_lab.simulation.chains import simulate_chain

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 from msgspec.structs import replace
-from noted import noted_on
+from support.noted import noted_on
 
 from bucketlog.checkout import Checkout
 from bucketlog.checkout.contention import PlaceInQueue

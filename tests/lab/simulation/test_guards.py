@@ -4,12 +4,12 @@ import asyncio
 from random import Random
 
 import pytest
-from listening import start_listening, waiting_at
+from support.listening import start_listening, waiting_at
 
 from bucketlog.errors import Corrupt, Diverged
 from bucketlog.leases.watching.expiry import survey
 from bucketlog.leases.watching.observations import Observations
-from bucketlog.local import table_set as shelf
+from bucketlog.local import table_set
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import NO_LINEAGE, Kind, pack, wrap
 from bucketlog.protocol.frames import Draft
@@ -28,7 +28,9 @@ async def test_a_copy_that_does_not_add_up_to_its_digest_judges_no_write():
         await a.db.commit(put={"count": 41, "other": 1, "third": 2})
         await a.db.close()
         for path in a.machine.path.glob(".bucketlog/shelves/*/list"):  # each checksum holds, yet every table is gone
-            path.write_bytes(wrap(Kind.LOCAL_STATE, bytes.fromhex(path.parent.name), NO_LINEAGE, pack(shelf._List([]))))
+            path.write_bytes(
+                wrap(Kind.LOCAL_STATE, bytes.fromhex(path.parent.name), NO_LINEAGE, pack(table_set._List([])))
+            )
         a = await world.start("a", follow=False)
         assert a.db._checkout.local.view().get(b"count") is None
         try:

@@ -4,7 +4,7 @@ import sys
 from collections import Counter
 from itertools import product
 
-from lab.planted.search import searches_seeds
+from support.plant_search import searches_seeds
 
 from bucketlog_lab.checker import Report
 from bucketlog_lab.simulation.command import simulate_all

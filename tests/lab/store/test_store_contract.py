@@ -15,7 +15,7 @@ from email.utils import parsedate_to_datetime
 import pytest
 from boto3.s3.transfer import TransferConfig
 from botocore.exceptions import ClientError
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 BUCKET = "bucketlog"
 MIB = 1024 * 1024

@@ -11,8 +11,8 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from botocore.exceptions import ClientError, ConnectionClosedError
-from minio_server import s3_client
 from signed_http import ask, connect, finish
+from support.minio_server import s3_client
 
 from bucketlog_lab.store import READ_ONLY_CLIENT, SECRET_KEY, Fault, LocalStore
 from bucketlog_lab.store.s3.messages import Request

@@ -8,9 +8,9 @@ from contextlib import closing
 
 import pytest
 from botocore.exceptions import ClientError
-from minio_server import s3_client
 from signed_http import ask, begin, finish
-from waiting import readable
+from support.minio_server import s3_client
+from support.waiting import readable
 
 from bucketlog_lab.store import Fault, LocalStore
 

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from minio_server import s3_client
 from signed_http import ask
+from support.minio_server import s3_client
 
 from bucketlog_lab.store import Fault, SiteLink, StoreControl
 from bucketlog_lab.store.s3.messages import Request

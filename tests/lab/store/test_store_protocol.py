@@ -10,8 +10,8 @@ from email.utils import parsedate_to_datetime
 
 import pytest
 from botocore.exceptions import ClientError
-from minio_server import s3_client
 from signed_http import ask, begin, connect, finish, sign
+from support.minio_server import s3_client
 
 from bucketlog_lab.store import READ_ONLY_CLIENT, StoreError
 

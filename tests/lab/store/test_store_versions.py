@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 from botocore.exceptions import ClientError
-from minio_server import s3_client
+from support.minio_server import s3_client
 
 from bucketlog_lab.store import LocalStore
 
