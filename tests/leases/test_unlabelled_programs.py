@@ -494,7 +494,7 @@ def test_processes_that_start_together_in_pid_namespaces_of_their_own_have_diffe
     sandbox = "unshare --user --map-root-user --pid --fork --mount-proc"
     if subprocess.run(f"{sandbox} true", shell=True).returncode:
         pytest.skip("no PID namespace can be made here")
-    program = "from bucketlog.leases import ancestry as it; print(it._id(1, 100), flush=True); open(0).read()"
+    program = "from bucketlog.leases.fencing import ancestry as it; print(it._id(1, 100), flush=True); open(0).read()"
     command, pipe = [*sandbox.split(), sys.executable, "-c", program], subprocess.PIPE
     with ExitStack() as stack:
         twins = [stack.enter_context(subprocess.Popen(command, stdin=pipe, stdout=pipe)) for _ in range(2)]

@@ -15,12 +15,10 @@ _USED_LATER: Final = (
     "files",
     "history",
     "jobs",
-    "jobs.triggers",
     "leases",
     "maintenance",
     "protocol",
     "replica",
-    "replica.mirror",
     "snapshots",
     "supervisor",
     "writer",
@@ -54,7 +52,7 @@ def load() -> Installation:
     """Import all that a runner needs, so that it never mixes two releases in one process."""
     installation = Installation(_PACKAGE)
     for package in _USED_LATER:
-        for module in pkgutil.iter_modules([str(_PACKAGE / package.replace(".", "/"))], f"bucketlog.{package}."):
+        for module in pkgutil.walk_packages([str(_PACKAGE / package)], f"bucketlog.{package}."):
             import_module(module.name)
     import_module("bucketlog.local.thin_view")
     return installation
