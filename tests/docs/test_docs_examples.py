@@ -94,7 +94,7 @@ def test_the_page_on_pipelines(url):
 
 
 @pytest.mark.parametrize(
-    "topic", ["files", "import-export", "jobs", "leases", "mirror", "questions", "rules", "schedules"]
+    "topic", ["files", "import-export", "jobs", "leases", "mirror", "queries", "rules", "schedules"]
 )
 def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
