@@ -176,7 +176,7 @@ def test_a_real_server_gives_back_a_deleted_head(request, server, tmp_path, monk
         s3.put_object(Bucket=name, Key="a+b/head", Body=b"overwritten")
     for _ in range(2):
         s3.delete_object(Bucket=name, Key="a+b/head")
-    monkeypatch.setattr("bucketlog.bucket.s3._VERSIONS_A_PAGE", 1)  # so the first has only a delete marker
+    monkeypatch.setattr("bucketlog.bucket.s3_requests._VERSIONS_A_PAGE", 1)  # so the first has only a delete marker
     assert bucketlog.recover(tmp_path / "b").salvaged_commits == 1
     with bucketlog.open(tmp_path / "b") as db:
         assert db.get("k").value == 1

@@ -4,8 +4,7 @@ import math
 import os
 from pathlib import Path
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketClient, BucketHandle
 from bucketlog.bucket.s3 import S3Bucket
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
@@ -24,7 +23,7 @@ def require_positive(number: object, name: str) -> None:
         raise InvalidInput(f"`{name}` must be a number above 0, not {number!r}.")
 
 
-def new_client(url: str, timeout: float, env: Environment | None, bucket: Bucket | None) -> BucketClient:
+def new_client(url: str, timeout: float, env: Environment | None, bucket: BucketHandle | None) -> BucketClient:
     require_positive(timeout, "timeout")
     env = env or Environment()
     env.author()  # a bad one is refused before anything is written

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from bucketlog.api.arguments import new_client
 from bucketlog.api.lingering import take_client
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketHandle
 from bucketlog.checkout import Checkout
 from bucketlog.environment import Environment
 from bucketlog.errors import Error
@@ -21,7 +21,7 @@ def open_checkout(
     timeout: float,
     poll_interval: float | None = None,
     environment: Environment | None = None,
-    bucket: Bucket | None = None,
+    bucket: BucketHandle | None = None,
 ) -> Checkout:
     folder, membership = open_folder(opened_at)
     if not (environment or bucket) and (left := take_client(folder, membership.url)):

@@ -13,7 +13,7 @@ from bucketlog.api.arguments import DEFAULT_TIMEOUT_S, Location, folder_at, new_
 from bucketlog.api.guards import guarded
 from bucketlog.api.lingering import current_settings, linger
 from bucketlog.api.running_loop import RunningLoop
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketHandle
 from bucketlog.config_file import CONFIG_NAME
 from bucketlog.environment import Environment
 from bucketlog.errors import InvalidInput
@@ -48,7 +48,7 @@ def _plan(
     limit_download: float | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
-    bucket: Bucket | None = None,
+    bucket: BucketHandle | None = None,
 ) -> _Joining:
     """Make `path` a current checkout of the store. Run again, it resumes.
 

@@ -15,7 +15,7 @@ from bucketlog.api.job_leases import JobLease
 from bucketlog.api.lingering import take_loop
 from bucketlog.api.results import Position
 from bucketlog.api.thread import LoopThread
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketHandle
 from bucketlog.bucket.traits import Traits
 from bucketlog.checkout import naming_writes, outlast_doubt
 from bucketlog.environment import Environment
@@ -40,7 +40,7 @@ async def init_async(
     sse_kms_key_id: str | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
-    bucket: Bucket | None = None,
+    bucket: BucketHandle | None = None,
 ) -> Position:
     """Create a store, and make `path` a checkout of it.
 
@@ -86,7 +86,7 @@ def open_async(
     poll_interval: float | None = None,
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
-    bucket: Bucket | None = None,
+    bucket: BucketHandle | None = None,
 ) -> Opening:
     """Open the checkout in or above `path`, and follow the log until it is closed, or nothing refers to it.
 
@@ -136,7 +136,7 @@ async def recover_async(
     message: str = "",
     timeout: float = DEFAULT_TIMEOUT_S,
     environment: Environment | None = None,
-    bucket: Bucket | None = None,
+    bucket: BucketHandle | None = None,
 ) -> Recovery:
     """Start a new lineage from this checkout, after the bucket has lost `head` or been rolled back.
 

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from contextvars import Context, ContextVar
 from functools import partial
-from typing import TypeVar
+from typing import TYPE_CHECKING, Protocol, TypeVar
 from weakref import ref
 
 from bucketlog.bucket.checksums import is_etag_of
@@ -39,6 +39,9 @@ from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol.names import FILES, HEAD, LINEAGES, SPOT_CHECK
 from bucketlog.tasks import set_to, start_lazily, stop
+
+if TYPE_CHECKING:
+    from bucketlog.bucket.traits import TraitSource
 
 T = TypeVar("T")
 
@@ -177,10 +180,22 @@ class Denials:
         return is_only_denied and (self._action is Action.PROBE or not may_pass)
 
 
+class BucketHandle(Bucket, Protocol):
+    """A `Bucket` that knows how its place wants PUTs worded, and opens other handles."""
+
+    traits: "TraitSource"
+
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "BucketHandle":
+        """A new handle on another place: on the same server with the same credentials, unless told otherwise."""
+
+    def twin(self) -> "BucketHandle":
+        """A new handle on this place. It starts with what this one has learnt, and shares nothing that changes."""
+
+
 class BucketClient:
     """A bucket, with what this process has learnt of it: its clock, its latency, its failures and what it allows."""
 
-    def __init__(self, bucket: Bucket, env: Environment, patience_s: float) -> None:
+    def __init__(self, bucket: BucketHandle, env: Environment, patience_s: float) -> None:
         self.bucket = bucket
         self.env = env
         self.clock = Timekeeper(bucket, env)
@@ -206,7 +221,7 @@ class BucketClient:
         """A client of another place, which the caller must close."""
         return BucketClient(self.bucket.at(url, endpoint, profile), self.env, self.patience_s)
 
-    async def move_to(self, bucket: Bucket) -> None:
+    async def move_to(self, bucket: BucketHandle) -> None:
         """Send every later request to another place. So hold the client, and not its bucket."""
         left, self.bucket, self.clock.bucket = self.bucket, bucket, bucket
         self.allowed.clear()

@@ -24,10 +24,12 @@ _PROBE_GAP_S, _PROMPT_S, _PROBE_BYTES = 1.0, 0.3, 256
 
 
 class _Client(Protocol):
-    bucket: Bucket
     env: Environment
     failures: int
     holds_leases: bool
+
+    @property
+    def bucket(self) -> Bucket: ...
 
     @property
     def distance_s(self) -> float: ...

@@ -1,8 +1,8 @@
-"""`Bucket` over a directory bucket of S3 Express One Zone. Only what differs from `S3Bucket` is here."""
+"""`Bucket` over a directory bucket of S3 Express One Zone. Only what differs from `S3Requests` is here."""
 
 import zlib
 from base64 import b64encode
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from typing import Final
@@ -10,11 +10,12 @@ from typing import Final
 from msgspec.structs import replace
 
 from bucketlog.bucket import replies
+from bucketlog.bucket.client import BucketHandle
 from bucketlog.bucket.credentials.keys import Credentials, Resolver
 from bucketlog.bucket.http.connections import Reply
 from bucketlog.bucket.interface import DIRECTORY, Hint, Unknown, Version
 from bucketlog.bucket.replication import ReplicationGuard
-from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.s3_requests import S3Requests
 from bucketlog.bucket.sessions import Session, SessionKeys, Sessions
 from bucketlog.bucket.settings import Settings
 from bucketlog.bucket.traits import Traits
@@ -27,7 +28,7 @@ _SESSION_S: Final = 300.0
 _READ_ONLY: Final = {"x-amz-create-session-mode": "ReadOnly"}
 
 
-class ExpressBucket(S3Bucket):
+class ExpressBucket(S3Requests):
     """`S3Bucket.at` makes it, and lends it the `resolver` of the keys with which it asks for sessions.
 
     It tells that resolver nothing, so no trouble here can run a user's login program or cost the store its keys.
@@ -35,12 +36,18 @@ class ExpressBucket(S3Bucket):
 
     capabilities = DIRECTORY
     _service = "s3express"
-    _may_hold_a_store = False
+    _gets_head_start = False
 
     def __init__(
-        self, url: str, env: Environment, environ: Mapping[str, str] | None = None, resolver: Resolver | None = None
+        self,
+        url: str,
+        env: Environment,
+        environ: Mapping[str, str],
+        handle_at: Callable[["ExpressBucket", str, str | None, str | None], BucketHandle],
+        resolver: Resolver | None = None,
     ) -> None:
         super().__init__(url, env, environ)
+        self._handle_at = handle_at
         self._resolver, self._owns_resolver = resolver or self._resolver, resolver is None
         self._sessions = Sessions(self._create_session, env)
         self._replication = ReplicationGuard("ended")  # it cannot be replicated
@@ -50,8 +57,11 @@ class ExpressBucket(S3Bucket):
     def settings(self) -> Settings | None:
         return session.settings if (session := self._sessions.held) else None
 
+    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> BucketHandle:
+        return self._handle_at(self, url, endpoint, profile)
+
     def twin(self) -> "ExpressBucket":
-        twin = self._copy_into(ExpressBucket(self.url, self._env, self._environ))
+        twin = self._copy_into(ExpressBucket(self.url, self._env, self._environ, self._handle_at))
         twin._sessions.copy_from(self._sessions)
         return twin
 

@@ -7,12 +7,9 @@ Everything else is `Unknown`, which has no body and no truth value, so no caller
 import enum
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
-from typing import TYPE_CHECKING, Final, NoReturn, Protocol
+from typing import Final, NoReturn, Protocol
 
 from msgspec import Struct
-
-if TYPE_CHECKING:
-    from bucketlog.bucket.traits import TraitSource
 
 CREATE: Final = "*"  # in place of an ETag: write only if there is no such object
 WHATEVER: Final = "whatever"  # in place of an ETag: write in any case. Only for an object that proves nothing
@@ -131,7 +128,6 @@ class Bucket(Protocol):
     server: str  # the `Server` header of its last answer
     capabilities: Capabilities
     is_portable: bool  # a `twin` works on another thread or, once pickled, in another process
-    traits: "TraitSource"
 
     @property
     def keys_and_settings(self) -> object:
@@ -149,12 +145,6 @@ class Bucket(Protocol):
     @property
     def endpoint(self) -> str:
         """What the settings call the server; empty for AWS. One server may have several names."""
-
-    def at(self, url: str, endpoint: str | None = None, profile: str | None = None) -> "Bucket":
-        """A new handle on another place: on the same server with the same credentials, unless told otherwise."""
-
-    def twin(self) -> "Bucket":
-        """A new handle on this place. It starts with what this one has learnt, and shares nothing that changes."""
 
     async def get(
         self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None

@@ -10,7 +10,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from bucketlog.bucket import lifecycle
-from bucketlog.bucket.client import Action, BucketClient, Deadline
+from bucketlog.bucket.client import Action, BucketClient, BucketHandle, Deadline
 from bucketlog.bucket.interface import CREATE, Bucket, Fetched, Hint, NotModified, Stored, Unknown
 from bucketlog.bucket.replication import REPLICATED
 from bucketlog.bucket.traits import Traits
@@ -30,7 +30,9 @@ def may_swap_twice(bucket: Bucket) -> bool:
     return bucket.server not in _EXACT_SERVERS
 
 
-async def require_conditional_writes(bucket: Bucket, env: Environment, timeout_s: float, keep: bool = True) -> str:
+async def require_conditional_writes(
+    bucket: BucketHandle, env: Environment, timeout_s: float, keep: bool = True
+) -> str:
     """Raises `JoinRefused` if the server is unsafe, and `Unavailable` if that could not be settled in time.
 
     With `keep`, a store is about to be put there: no lifecycle rule may threaten it, and the traits under which the
@@ -69,7 +71,7 @@ def _bare(found: Fetched) -> Fetched:
 
 
 class _Probe:
-    def __init__(self, bucket: Bucket, env: Environment, timeout_s: float) -> None:
+    def __init__(self, bucket: BucketHandle, env: Environment, timeout_s: float) -> None:
         self._bucket = bucket
         self._client = BucketClient(bucket, env, timeout_s)
         self._deadline = Deadline(env, timeout_s)

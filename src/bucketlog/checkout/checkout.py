@@ -8,8 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
-from bucketlog.bucket.client import BucketClient, DamagedObject, logger
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketClient, BucketHandle, DamagedObject, logger
 from bucketlog.checkout.access import WriteAccess
 from bucketlog.checkout.faces import LocalData, PollControl, Rebuilder
 from bucketlog.checkout.fetching import Fetching
@@ -174,7 +173,7 @@ class Checkout:
         return self._committer.writer if "_committer" in vars(self) else None
 
     @property
-    def bucket(self) -> Bucket:
+    def bucket(self) -> BucketHandle:
         """It changes when the store moves."""
         return self.client.bucket
 

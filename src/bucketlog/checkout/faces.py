@@ -7,8 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Protocol
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketClient, BucketHandle
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.state import CopyStatus
 from bucketlog.local.table import Table
@@ -100,6 +99,6 @@ class Rebuilder:
         if not self.is_dry_run:
             await self._replica.catch_up.keep_copy()
 
-    async def relocate(self, bucket: Bucket) -> None:
+    async def relocate(self, bucket: BucketHandle) -> None:
         """Read and write at another place from now on, as will the checkout's later processes."""
         await self._replica.relocate(bucket)

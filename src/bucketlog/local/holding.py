@@ -8,11 +8,11 @@ from bucketlog.errors import Corrupt, NotFetched, NotRestored, Unavailable
 from bucketlog.local.disk import LacksFile, damaged
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.manifest import LIVE_RANGES
+from bucketlog.protocol.position import Position
 from bucketlog.protocol.records import END, SYSTEM, prefix_end
 
 if TYPE_CHECKING:
     from bucketlog.local.pieces import Piece, PieceCache, Span
-    from bucketlog.local.view import LocalView
 
 T = TypeVar("T")
 Keep = tuple[bytes, ...]  # users' prefixes, sorted, of which none starts with another
@@ -44,6 +44,13 @@ class Remote(Protocol):
         """What to store of the whole object. Raises `Corrupt` if it is not that."""
 
 
+class Reader(Protocol):
+    """The `LocalView` whose read missed."""
+
+    @property
+    def position(self) -> Position: ...
+
+
 class Miss(NotFetched):
     """It says what to fetch. A view narrows that to its read, and adds the other objects that the read may need."""
 
@@ -55,7 +62,7 @@ class Miss(NotFetched):
         self.source, self.piece = source, piece
         self.sources: Sequence[Remote] = [source]
         self.need = Need(ranges=[(b"", END)])
-        self.view: LocalView | None = None
+        self.view: Reader | None = None
         self.snapshot = ""  # that the view rested on
 
     @property
@@ -69,7 +76,7 @@ class Miss(NotFetched):
 class Outside(Miss):
     """A narrow checkout's thin rounds say nothing of what the read needs."""
 
-    def __init__(self, view: "LocalView", key: bytes | None = None, step: object = None) -> None:
+    def __init__(self, view: Reader, key: bytes | None = None, step: object = None) -> None:
         """Given a `key`, less than the whole log may do. `step` tells one miss of that key from the next."""
         problem = "This checkout has followed only its channel, and the read needs records outside it"
         NotFetched.__init__(self, problem, advice="Read them in a call that can wait for the bucket.")

@@ -2,8 +2,8 @@
 
 from contextlib import AsyncExitStack
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, Retry
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, Unknown
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketHandle, Retry
+from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, NotLive
 from bucketlog.protocol import names
@@ -14,7 +14,7 @@ from bucketlog.protocol.places import FORWARD_BYTES, Closed, Forward
 _OPENING_WAIT_S = 4.0
 
 
-async def find_moved(bucket: Bucket, closed: Closed, env: Environment) -> Bucket | Unknown:
+async def find_moved(bucket: BucketHandle, closed: Closed, env: Environment) -> BucketHandle | Unknown:
     """A new handle on the place where the store is live now. It waits a little for a move that is under way.
 
     Raises `NotLive` rather than send a request to another server.
@@ -44,7 +44,7 @@ async def find_moved(bucket: Bucket, closed: Closed, env: Environment) -> Bucket
     return Unknown(Hint.FAILED, str(forward))
 
 
-def _require_same_server(closed: Bucket, forward: Forward) -> None:
+def _require_same_server(closed: BucketHandle, forward: Forward) -> None:
     if forward.endpoint is not None:
         raise NotLive(
             f"The store has moved from {closed.url} to {forward.url} on another server, {forward.endpoint or 'AWS'}",

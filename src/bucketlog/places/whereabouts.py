@@ -7,8 +7,7 @@ from pathlib import Path
 from msgspec import Struct, json
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import BucketClient
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketClient, BucketHandle
 from bucketlog.local.disk import replace_file
 from bucketlog.protocol.places import Home
 
@@ -29,7 +28,7 @@ class Whereabouts(Struct, frozen=True):
         """The endpoint, or the one that it is an alias of, if the home lists that."""
         return _first_listed(home, endpoint, self.aliases.get(endpoint))
 
-    def home_for(self, bucket: Bucket) -> Home | None:
+    def home_for(self, bucket: BucketHandle) -> Home | None:
         if self.home and self.url != bucket.url:  # it has followed the store here since
             return replace(self.home, url=bucket.url, is_backup=False)
         return Home(self.url, self.endpoint, 0) if self.is_home and self.home is None else self.home
@@ -46,22 +45,22 @@ def _first_listed(home: Home, *endpoints: str | None) -> str | None:
 _NOTHING_KNOWN = Whereabouts("", "", is_home=False)
 
 
-def listed_name(bucket: Bucket, home: Home, folder: Path | None) -> str | None:
+def listed_name(bucket: BucketHandle, home: Home, folder: Path | None) -> str | None:
     """The name under which the home lists the bucket's server, by what that checkout has been shown."""
     known = (folder and not home.lists(bucket.endpoint) and recall_whereabouts(folder)) or _NOTHING_KNOWN
     return known.listed_name(home, bucket.endpoint)
 
 
-def is_at(bucket: Bucket, home: Home, folder: Path | None) -> bool:
+def is_at(bucket: BucketHandle, home: Home, folder: Path | None) -> bool:
     return home.is_live_at(bucket.url) and listed_name(bucket, home, folder) is not None
 
 
-def original_of(bucket: Bucket, home: Home | None, folder: Path | None) -> Home | None:
+def original_of(bucket: BucketHandle, home: Home | None, folder: Path | None) -> Home | None:
     """The home that a place's `head` names, unless that checkout knows the place to be it."""
     return home if home and not is_at(bucket, home, folder) else None
 
 
-def is_own_server(bucket: Bucket, folder: Path) -> bool:
+def is_own_server(bucket: BucketHandle, folder: Path) -> bool:
     """Whether the checkout's log comes from there. One that has only ever followed a copy has the copy's."""
     if (known := recall_whereabouts(folder)) is None or (home := known.home_for(bucket)) is None:
         return True

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import cached_property, partial
 from itertools import takewhile
-from typing import TYPE_CHECKING, Final, TypeVar
+from typing import TYPE_CHECKING, Final, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -63,7 +63,7 @@ class Fetcher:
                 if self._local.files.state().snapshot == miss.snapshot and self._client.bucket is bucket:
                     await self._lost.note(await self._index_of_head(), error.key)
                     await self.move_on()
-                state, view = self._local.files.state(), miss.view
+                state, view = self._local.files.state(), cast(LocalView | None, miss.view)
                 has_moved = state.snapshot != miss.snapshot or state.keep is None
                 if has_moved and view and self._local.renew_tables_of(view):
                     return

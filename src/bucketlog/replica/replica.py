@@ -8,8 +8,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Action, BucketClient, DamagedObject, logger
-from bucketlog.bucket.interface import Bucket, Fetched, Hint, MaySend, Stored, Unknown
+from bucketlog.bucket.client import Action, BucketClient, BucketHandle, DamagedObject, logger
+from bucketlog.bucket.interface import Fetched, Hint, MaySend, Stored, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
@@ -83,7 +83,7 @@ class Replica:
         self._new_lineages = NewLineages(client)
         self._reading_whole = asyncio.Lock()
         self._wanting_sections = 0
-        self._confirmed_by: Bucket | None = None
+        self._confirmed_by: BucketHandle | None = None
         self._bulletin: Bulletin | None = None  # of that bucket
 
     def note_damage(self) -> None:
@@ -257,7 +257,7 @@ class Replica:
         self._local.owed.add(frame.round, frame.chain)
         return reply
 
-    async def relocate(self, bucket: Bucket) -> None:
+    async def relocate(self, bucket: BucketHandle) -> None:
         """Read and write at another place from now on, as will the checkout's later processes."""
         await self._client.move_to(bucket)
         with suppress(DiskError):  # they would follow the forwarding address

@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import aclosing
 from functools import partial
-from typing import Final, TypeVar
+from typing import TYPE_CHECKING, Final, TypeVar
 
 from bucketlog.bucket.client import Action, BucketClient, Deadline
 from bucketlog.bucket.doctor.diagnosis import Diagnosis, Severity, not_checked
@@ -14,6 +14,9 @@ from bucketlog.bucket.traits import KMS, SSE_HEADER
 from bucketlog.environment import Environment
 from bucketlog.errors import JoinRefused, Unavailable
 from bucketlog.protocol.names import HEAD, PROBES
+
+if TYPE_CHECKING:
+    from bucketlog.bucket.express import ExpressBucket
 
 T = TypeVar("T")
 
@@ -37,7 +40,7 @@ async def diagnose_mirror(
 class _Subject:
     """One of the two buckets."""
 
-    def __init__(self, bucket: S3Bucket, env: Environment, timeout_s: float) -> None:
+    def __init__(self, bucket: "S3Bucket | ExpressBucket", env: Environment, timeout_s: float) -> None:
         self.bucket = bucket
         self.client = BucketClient(bucket, env, timeout_s)
 

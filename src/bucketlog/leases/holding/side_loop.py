@@ -5,9 +5,9 @@ from collections.abc import Callable, Coroutine
 from contextlib import AbstractContextManager, nullcontext, suppress
 from typing import Any
 
-from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient
+from bucketlog.bucket.client import REQUEST_TIMEOUT_S, BucketClient, BucketHandle
 from bucketlog.bucket.http.forks import hold_during_forks
-from bucketlog.bucket.interface import Bucket, Fetched, Unknown
+from bucketlog.bucket.interface import Fetched, Unknown
 from bucketlog.errors import Corrupt, NotLive
 from bucketlog.interpreter import short_switch_interval
 from bucketlog.places.moves import find_moved
@@ -39,7 +39,7 @@ class SideLoop:
             client.env.start_thread("bucketlog leases", self._run)
 
     @property
-    def bucket(self) -> Bucket:
+    def bucket(self) -> BucketHandle:
         """Only for that loop. It goes where the checkout's has moved to."""
         if (moved := self._client.bucket) is not self._twin_of:
             self._twin_of = moved

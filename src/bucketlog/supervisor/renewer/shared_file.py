@@ -18,7 +18,7 @@ import msgspec
 from msgspec import Struct
 from xxhash import xxh3_64_intdigest
 
-from bucketlog.bucket.interface import Bucket
+from bucketlog.bucket.client import BucketHandle
 from bucketlog.environment import Environment, Moment
 from bucketlog.leases.deadline import Timing
 from bucketlog.leases.heartbeat import Exclusions
@@ -48,12 +48,12 @@ class Place(Struct, frozen=True):
     pickled: bytes
 
     @classmethod
-    def of(cls, store_id: bytes, bucket: Bucket) -> "Place":
+    def of(cls, store_id: bytes, bucket: BucketHandle) -> "Place":
         _Pickler(file := io.BytesIO()).dump(bucket.twin())
         return cls(store_id, file.getvalue())
 
-    def bucket(self) -> Bucket:
-        bucket: Bucket = _Unpickler(io.BytesIO(self.pickled)).load()
+    def bucket(self) -> BucketHandle:
+        bucket: BucketHandle = _Unpickler(io.BytesIO(self.pickled)).load()
         return bucket
 
 
