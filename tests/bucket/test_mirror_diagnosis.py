@@ -7,7 +7,7 @@ from support.minio_server import s3_client
 
 from bucketlog.bucket.doctor.diagnosis import Severity
 from bucketlog.bucket.doctor.mirror_checks import diagnose_mirror
-from bucketlog.bucket.s3 import S3Bucket
+from bucketlog.bucket.s3_requests import S3Requests
 from bucketlog.environment import Environment
 from bucketlog_lab.store import READ_ONLY_CLIENT, Fault
 from bucketlog_lab.store.settings import EXPRESS_BUCKET
@@ -67,6 +67,6 @@ async def test_a_mirror_must_be_encrypted_like_its_store(examine, monkeypatch, m
     async def headers_of(bucket, key, timeout_s):
         return {b"x-amz-server-side-encryption": b"aws:kms" if key == "head" or mirror_has_kms else b"AES256"}
 
-    monkeypatch.setattr(S3Bucket, "headers_of", headers_of)
+    monkeypatch.setattr(S3Requests, "headers_of", headers_of)
     warnings = [finding.summary for finding in await examine() if finding.severity is not Severity.OK]
     assert ["KMS" in warning for warning in warnings] == [True] * (not mirror_has_kms)
