@@ -22,6 +22,11 @@ def test_each_bug_has_one_entry_in_the_journal():
     assert [id for id, count in Counter(map(id_of, ENTRIES)).items() if count > 1] == []
 
 
+def test_the_journals_index_links_to_each_entry_once():
+    linked = re.findall(rf"^\| \[{ID}\]\((.*?)\)", text_of("journal/bugs/README.md"), re.MULTILINE)
+    assert sorted(linked) == sorted(path.name for path in ROOT.glob("journal/bugs/*-*.md"))
+
+
 def test_the_manual_lists_the_open_bugs():
     rows = re.findall(rf"^\| ({ID}(?:, {ID})*) \|", text_of("docs/known-issues.md"), re.MULTILINE)
     listed = [id for row in rows for id in row.split(", ")]
