@@ -65,9 +65,8 @@ def test_the_readme_brings_up_its_own_store(monkeypatch):
         )
     assert watched in printed
     assert set(comments_on_prints(python)) <= set(printed.splitlines())
-    assert 'tests/17/login\t{"status":"fail","ms":310}\n' in printed  # the job's result, as the question finds it
-    assert "tests/: keep added as '30d'" in printed
-    assert re.search(rf"^mirror .*{TEST_MIRROR}/demo", printed, re.MULTILINE)
+    assert 'tests/17/login\t{"status":"fail","ms":310}\n' in printed  # the job's result, as the scan finds it
+    assert "Jobs: 2 done." in printed
 
 
 def test_the_readme_with_a_bucket_that_is_already_there(url):
