@@ -83,7 +83,7 @@ def test_the_tutorial(url):
 def run_page(page, first=0):
     runners = {"console": run_console, "sh": run_shell, "python": run_python, "toml": Path("bucketlog.toml").write_text}
     for language, text in blocks_of(page)[first:]:
-        runners[language](text.replace(REAL_MIRROR, f"{TEST_MIRROR}/{uuid.uuid4().hex}"))
+        runners[language](text)
 
 
 def test_the_page_on_pipelines(url):
@@ -92,12 +92,17 @@ def test_the_page_on_pipelines(url):
     assert "Jobs: 0 done." in run("bucketlog", "work", "--until-idle", "--queue", "none")
 
 
-@pytest.mark.parametrize(
-    "topic", ["files", "import-export", "jobs", "leases", "mirror", "queries", "rules", "schedules"]
-)
+@pytest.mark.parametrize("topic", ["files", "import-export", "jobs", "leases", "queries", "rules", "schedules"])
 def test_a_page_that_starts_in_a_new_checkout(topic, url):
     bucketlog.init(url)
     run_page(f"docs/{topic}.md")
+
+
+def test_the_page_on_the_mirror(url):
+    bucketlog.init(url)
+    [(_, script)] = blocks_of("docs/mirror.md")
+    mirror = f"{TEST_MIRROR}/{uuid.uuid4().hex}"
+    assert re.search(rf"^mirror .*{mirror}/log", run_shell(script.replace(REAL_MIRROR, mirror)), re.MULTILINE)
 
 
 def test_records_on_demand(url):
