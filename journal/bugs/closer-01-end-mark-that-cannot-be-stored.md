@@ -14,4 +14,4 @@ may hold a saved write.
 
 Cost: 0.2.2 needed no `--discard` there.
 
-Test: `test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_stored`.
+Test: `test_a_recovery_can_be_told_to_do_without_an_end_mark_that_cannot_be_stored` (removed in 42c14464).

@@ -13,4 +13,4 @@ address at the old server, so its end mark takes the name of the spare of the mo
 
 Fix: A [time bound](../waiting-for-spares.md#a-time-bound-in-place-of-the-mark) replaced the mark before a recovery's swap.
 
-Test: `test_a_forced_recovery_that_is_killed_does_not_stop_the_store_that_a_move_then_opens`, in `tests/copies/test_late_spares.py`.
+Test: `test_a_forced_recovery_in_a_moves_copy_does_not_stop_the_store_that_the_move_then_opens`, in `tests/copies/test_late_spares.py`.

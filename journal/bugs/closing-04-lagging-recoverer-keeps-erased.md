@@ -17,7 +17,7 @@ Cost: One GET at each of those places. If a trail cannot be read, `recover --to`
 
 Limit: If the trail is lost too, nothing shows that there was an erasure.
 
-Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased`, in
+Test: `test_a_recovery_in_a_checkout_that_slept_through_an_erasure_drops_only_what_was_erased` (removed in 88a846b8), in
 `tests/copies/test_erasure_after_recovery.py`.
 
 Left open by 0.4.0: If neither the bucket nor the checkout showed the erasure, the place's objects kept the value. Every byte

@@ -13,7 +13,7 @@ Fix: It is named to every `gather`, group and `wait_for` above it, up to the fir
 
 Cost: None known.
 
-Test: `test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers`, in
+Test: `test_a_timeout_names_a_write_that_was_saved_under_two_of_asyncios_helpers` (removed in 00423421), in
 `tests/writer/test_interruptions.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

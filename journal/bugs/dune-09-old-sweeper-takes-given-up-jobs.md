@@ -15,7 +15,7 @@ would not do, since an outage may begin or end during it.
 
 Cost: buoy-08 is open again for a quiet store.
 
-Test: `test_a_runner_keeps_a_job_that_has_ended_while_nobody_can_commit` in `tests/jobs/test_job_outages.py`.
+Test: `test_a_runner_keeps_a_job_that_has_ended_while_nobody_can_commit` (removed in a05ed56d) in `tests/jobs/test_job_outages.py`.
 
 Since [format 4](../format-4.md): No runner of 0.3.0 works beside a newer one, so this fix and its test are deleted. The sweeper's round alone prevents it, which
 `test_no_job_starts_again_though_nobody_could_commit_while_leases_were_renewed` shows.

@@ -11,4 +11,4 @@ Cause: The first wait at exit gave up on the upload's task, and forgot it. Later
 
 Fix: Each new round has the exit wait for the task again.
 
-Test: `test_a_threads_last_write_has_a_spare_though_an_earlier_wait_at_exit_gave_up`, in `tests/replica/test_spares.py`.
+Test: `test_a_threads_last_write_has_a_spare_though_an_earlier_wait_at_exit_gave_up` (removed in 1a16e835), in `tests/replica/test_spares.py`.

@@ -15,5 +15,5 @@ none. A value of over 100 kB goes into a file, which the variable names.
 Cost: A program that is started by a worker older than the block, and fed through a queue, is not fenced. See loss-06.
 The files of long values are not removed, and 0.2.0 takes such a variable for a lost lease.
 
-Test: `test_a_program_gets_no_lease_that_another_thread_holds` and
+Test: `test_a_program_gets_no_lease_that_another_thread_holds` (removed in 529f6446) and
 `test_a_program_starts_inside_many_nested_leases_and_is_fenced` in `tests/leases/test_handed_on_work.py`.

@@ -16,7 +16,7 @@ rejected: in a loop it would name an earlier write.
 
 Cost: One more callback for each write that is a task of its own.
 
-Test: `test_a_cancel_that_takes_the_place_of_a_result_names_its_writes_and_no_earlier_ones`, in
+Test: `test_a_cancel_that_takes_the_place_of_a_result_names_its_writes_and_no_earlier_ones` (removed in 00423421), in
 `tests/writer/test_interruptions.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

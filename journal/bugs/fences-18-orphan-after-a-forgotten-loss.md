@@ -13,4 +13,4 @@ the holder has said that their work has stopped.
 Fix: The limit now also gives the [period](../failing-safe.md#after-a-loss-is-forgotten) in which the program was started,
 and the holder's file keeps the periods of forgotten losses. An orphan that had dropped only `BUCKETLOG_FENCES` had the same bug.
 
-Test: `test_a_lost_blocks_orphan_with_no_variables_stays_refused_once_the_loss_is_forgotten` in `tests/leases/test_lasting_losses.py`.
+Test: `test_a_lost_blocks_orphan_with_no_variables_is_refused` in `tests/leases/test_lasting_losses.py`.

@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None known.
 
-**Test.** `test_a_feed_that_could_not_start_says_so_once_and_then_starts`.
+**Test.** `test_a_feed_that_could_not_start_says_so_and_then_starts`.

@@ -14,6 +14,6 @@ Fix: The task keeps its ids, and each new gathering takes those of its ended chi
 
 Cost: Once a task has ended with a write, each `gather` of the process looks once at its children.
 
-Test: `test_a_write_whose_task_ended_before_its_gather_began_is_named` in `tests/writer/test_unheard_writes.py`.
+Test: `test_a_write_whose_task_ended_before_its_gather_began_is_named` (removed in 00423421) in `tests/writer/test_unheard_writes.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

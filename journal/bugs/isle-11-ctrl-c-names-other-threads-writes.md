@@ -14,7 +14,7 @@ Fix: Only a run of the caller's own thread can have been ended.
 
 Cost: None known.
 
-Test: `test_ctrl_c_as_a_blocking_call_is_handed_over_names_no_other_threads_write` in `tests/writer/test_write_ids.py`.
+Test: `test_ctrl_c_as_a_blocking_call_is_handed_over_names_no_other_threads_write` (removed in 00423421) in `tests/writer/test_write_ids.py`.
 It first raised its interrupt from the loop's `_call_soon`, which `call_soon_threadsafe` does not call in Python 3.15. So
 nothing was interrupted there, and the test failed. It now uses `_check_closed`.
 

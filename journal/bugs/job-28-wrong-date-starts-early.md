@@ -18,7 +18,7 @@ Cost: A runner whose own date is behind, by about as long as the store has been 
 that long.
 
 Test: `test_a_date_that_is_ahead_of_the_machine_and_the_log_moves_no_delay_or_slot`,
-`test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end` and
+`test_a_runner_whose_own_date_is_behind_follows_the_bucket_in_the_end` (removed in eabd89e0) and
 `test_a_new_runners_doubt_of_the_date_moves_no_delay_that_it_sets`, in `tests/jobs/test_job_clocks.py`.
 
 It left a limit in quiet stores, which [job-57](job-57-wrong-date-in-a-quiet-store.md) closed.

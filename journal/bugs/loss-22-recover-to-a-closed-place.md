@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None known.
 
-**Test.** In `tests/copies/test_recovery_elsewhere.py`, `test_the_new_place_can_show_that_the_store_is_live_elsewhere`.
+**Test.** In `tests/copies/test_recovery_elsewhere.py`, `test_the_new_place_can_show_that_the_store_is_live_elsewhere` (removed in 88a846b8).

@@ -21,4 +21,4 @@ lost whole, a store whose newest backed-up records have since been deleted or re
 is lost.
 
 **Test.** In `tests/copies/test_left_out.py`, `test_a_checkout_from_before_a_rollback_does_not_overwrite_the_backup` and
-`test_the_records_tell_whether_a_backup_far_behind_is_of_the_same_history`.
+`test_the_records_tell_whether_a_backup_far_behind_is_of_the_same_history` (removed in e10815e7).

@@ -16,8 +16,8 @@ stood in the log for an hour, unless the process has itself counted an hour of t
 Cost: In a store that has been silent, old history and jobs go an hour after it wakes, or at the next `gc`. Pruning
 reads `head` once more.
 
-Test: `test_two_dates_that_leap_ahead_drop_no_history_until_the_log_has_gone_on` in
-`tests/maintenance/test_retention_clocks.py`, and `test_two_dates_that_leap_ahead_prune_nothing_until_they_have_lasted`
+Test: `test_two_dates_that_stay_ahead_drop_no_history_until_its_age_is_counted` in
+`tests/maintenance/test_retention_clocks.py`, and `test_two_dates_that_stay_ahead_prune_nothing_until_its_age_is_counted`
 in `tests/jobs/test_job_clocks.py`.
 
 Limit: Two dates that stay wrong together for over an hour are believed. Every clock and the log then show just what

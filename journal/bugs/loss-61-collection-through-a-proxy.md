@@ -12,4 +12,4 @@ the other.
 Fix: The rule is [the store's](../waiting-for-spares.md). And a collector stores the unsealed rounds again before it deletes any
 spare of them, whatever the rule is or was.
 
-Test: `test_any_collector_leaves_a_spare_of_each_unsealed_round`, in `tests/replica/test_spares.py`.
+Test: `test_any_collector_leaves_a_spare_of_each_unsealed_round` (removed in 1a16e835), in `tests/replica/test_spares.py`.

@@ -13,4 +13,4 @@ Fix: Every store waits for spares by default, and `upgrade` turns that on in a s
 Cost: A lone write takes two PUTs in a row. See [the default](../waiting-by-default.md).
 
 Test: `test_a_new_store_waits_whatever_its_server_is_called` and
-`test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice`, in `tests/replica/test_waiting_for_spares.py`.
+`test_an_upgrade_turns_the_wait_on_unless_it_was_turned_off_by_choice` (removed in 1a16e835), in `tests/replica/test_waiting_for_spares.py`.

@@ -16,7 +16,7 @@ hours, and dates that stay wrong for an hour, are still believed, which is what 
 
 Cost: After a silence of over two hours, expiry can be an hour later, or wait for the next `gc`.
 
-Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` and the next, in
+Test: `test_two_dates_that_leap_ahead_expire_nothing_until_the_log_has_gone_on` (removed in 73c25172) and the next, in
 `tests/maintenance/test_expiry.py`.
 
 Second fix: A process that has itself seen both dates leap, by any amount, takes the leap off every age until the `keep`

@@ -20,7 +20,7 @@ Cost: One more field in the index, of a byte while the clocks agree. Earlier rel
 write.
 
 Test: `test_a_bucket_that_is_behind_hides_no_delay_of_a_round` in `tests/maintenance/test_expiry.py`. What is open:
-`test_a_bucket_whose_clock_goes_back_under_a_held_write_does_not_shorten_its_keep`.
+`test_a_bucket_whose_clock_goes_back_under_a_held_write_does_not_shorten_its_keep` (removed in 73c25172).
 
 Why it is open: If the bucket's clock steps back while the write is on its way, by no more than about the delay, and is
 then put right, the record goes early by that step. No fix exists. Take one run in which a write is stored at once, and
@@ -32,7 +32,7 @@ Review: Another model found that argument sound only if the writer dies and nobo
 
 Second fix: A process that has seen the bucket's date step back by over 3 s adds that step to the date of `head` for an
 hour, though never past the present (`Timekeeper.fall_s`). So its next round states the true delay, and its own sweeps
-wait. The test is `test_a_writer_that_saw_the_bucket_go_back_under_its_write_says_so_in_its_next_round`.
+wait. The test is `test_a_writer_that_saw_the_bucket_go_back_under_its_write_says_so_in_its_next_round` (removed in 73c25172).
 
 Failed attempt: Timing the writer's own swap. A swap that is held for so long has timed out, and lands unheard.
 

@@ -18,5 +18,5 @@ whichever earlier try has landed, so their 412s are true refusals. The test of a
 
 Cost: Six more small writes and three listings for `off`. It is refused behind a proxy that renames Amazon S3.
 
-Test: `test_no_request_without_an_answer_lets_such_a_server_pass` and the next, in
+Test: `test_no_request_without_an_answer_lets_such_a_server_pass` (removed in 1a16e835) and the next, in
 `tests/replica/test_waiting_for_spares.py`.

@@ -16,7 +16,7 @@ Cost: If the store's place is lost whole, and the backup is older than the check
 needs `--discard`. An empty prefix needs none. With `--discard`, the backup's old objects stay until the next erasure,
 as the report says.
 
-Test: `test_a_backup_of_another_history_is_not_known_by_its_records`, in `tests/copies/test_left_out.py`.
+Test: `test_a_backup_of_another_history_is_left_as_it_is`, in `tests/copies/test_left_out.py`.
 
 Later: The store's own `head` was still judged by dates and records, so another history's commits were dropped if all
 their keys had been written again. Now that needs the chain too, which a checkout's footprints give. If they do not

@@ -14,5 +14,5 @@ Fix: gevent's greenlets are labelled through its spawn callback, and `gevent.spa
 
 Cost: None.
 
-Test: `test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgotten` in
+Test: `test_a_lost_blocks_thread_of_any_kind_stays_refused_once_the_loss_is_forgotten` (removed in 9e775924) in
 `tests/leases/test_work_of_lost_blocks.py`.

@@ -20,7 +20,7 @@ winner's. A checkout that has followed the loser is told to recover in another.
   at `head`. That also shows a winner with another fork, and one whose mark's name was taken.
 
 Tried: A reader called `is_overtaken` before it showed a recovery that had not opened. The test of reads then passed. But
-`test_nothing_builds_on_a_killed_recovery_that_lacks_the_write` failed, since it needs a checkout that has joined such a
+`test_nothing_shows_or_builds_on_a_killed_recovery_that_lacks_the_write` failed, since it needs a checkout that has joined such a
 `head`. It is not adopted: only `tests/copies` has run on it, and it does nothing if neither sign is there.
 
 Second fix: Those signs left reads unchecked, and writers too if the anchor was lost or the winner went elsewhere. Now a recovery counts only once it

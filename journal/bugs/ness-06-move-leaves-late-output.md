@@ -15,7 +15,7 @@ longer with each job that is kept.
 
 Cost: One more listing of `output/`. In the pause, one for each job with late output, 256 at once.
 
-Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs`, in `tests/copies/test_job_output.py`, and
+Test: `test_a_move_takes_output_that_is_sent_late_while_it_runs` (removed in 01bb85a5), in `tests/copies/test_job_output.py`, and
 `test_a_move_has_taken_it_by_the_time_that_the_new_place_opens`, in `tests/copies/test_late_output.py`.
 
 Left open in 0.4.0: If 0.3.0 has changed the job's record, and the mover is killed or fails just after the opening, that output

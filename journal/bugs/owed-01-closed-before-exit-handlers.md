@@ -13,4 +13,4 @@ Fix: The exit waits for the uploads themselves, and closes nothing for them.
 
 Cost: See tally-01.
 
-Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write`, in `tests/replica/test_spares.py`.
+Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write` (removed in 1a16e835), in `tests/replica/test_spares.py`.

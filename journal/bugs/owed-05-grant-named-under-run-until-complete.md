@@ -14,7 +14,7 @@ Fix: A write remembers that it is an errand, and both places leave those out. Up
 
 Cost: None known.
 
-Test: `test_a_signal_that_ends_run_until_complete_does_not_name_a_grant` and the two after it, in
+Test: `test_a_signal_that_ends_run_until_complete_does_not_name_a_grant` (removed in 00423421) and the two after it, in
 `tests/writer/test_interruptions.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

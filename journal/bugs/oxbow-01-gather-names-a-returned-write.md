@@ -12,7 +12,7 @@ Cause: isle-03's fix hands an ended task's ids to every later gathering.
 Fix: Gatherings skip a task that another task was awaiting as it ended. The task still keeps its ids: a first try dropped
 them, and then a shield that was cancelled just as the task ended named nothing.
 
-Test: `test_a_write_that_was_awaited_as_it_ended_is_not_named_by_a_later_gather` in `tests/writer/test_unheard_writes.py`.
+Test: `test_a_write_that_was_awaited_as_it_ended_is_not_named_by_a_later_gather` (removed in 00423421) in `tests/writer/test_unheard_writes.py`.
 
 That left: A result that was taken after the task's end, which leaves no trace on the task, or through an earlier `gather` or
 `asyncio.wait`.

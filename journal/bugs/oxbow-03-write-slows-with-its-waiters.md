@@ -17,7 +17,7 @@ Fix: The search keeps a set. These are milliseconds a put, on a busy machine. Th
 | 5,000 | 8-18 | 510-864 | 96 |
 | 5,000 with shields | 9-18 | 1,721-1,846 | 327 |
 
-Test: `test_a_write_does_not_compare_the_tasks_that_await_it_with_each_other` in `tests/writer/test_unheard_writes.py`.
+Test: `test_a_write_does_not_compare_the_tasks_that_await_it_with_each_other` (removed in 00423421) in `tests/writer/test_unheard_writes.py`.
 
 That left: The cost for each waiter. Keeping the watch for a task's life would spare all calls but its first, and has not been
 tried.

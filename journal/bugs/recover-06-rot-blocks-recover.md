@@ -16,5 +16,5 @@ the segments and snapshots of a place whose `head` is listed but cannot be read.
 **Cost.** A place that is down is waited for twice.
 
 **Test.** In `tests/copies/test_left_out.py`,
-`test_an_object_that_the_server_never_gives_stops_a_recovery_until_it_may_discard` and
+`test_an_object_that_the_server_never_gives_stops_a_recovery_until_it_is_named` and
 `test_a_forced_recovery_takes_the_rest_of_a_place_whose_head_cannot_be_read`.

@@ -13,10 +13,10 @@ Fix: Each gathering or group knows those under it that have ids, and names those
 
 Cost: One walk up the awaiting tasks for each gathering or group that writes.
 
-Test: `test_saved_writes_that_a_nested_gathering_has_not_returned_are_named` in `tests/writer/test_write_ids.py`.
+Test: `test_saved_writes_that_a_nested_gathering_has_not_returned_are_named` (removed in 00423421) in `tests/writer/test_write_ids.py`.
 
 Second fix: A saved write's result is followed through `asyncio.shield`. The test is
-`test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named`.
+`test_a_saved_write_under_a_shield_in_an_interrupted_gather_is_named` (removed in 00423421).
 
 Third fix: A shielded write that was still under way was not named, since it may yet draw another id. A shield that is
 cancelled now tells its awaiters of the calls under it, and `write_ids` fixes their ids. Such a call goes on under those, and

@@ -13,4 +13,4 @@ Fix: A seat without that field relieves nobody.
 
 Cost: In a mixed fleet, several brief runners may stay for one lease.
 
-Test: `test_the_seat_of_an_older_release_relieves_no_runner` in `tests/jobs/test_job_throw_away_runners.py`.
+Test: `test_the_seat_of_an_older_release_relieves_no_runner` (removed in 01bb85a5) in `tests/jobs/test_job_throw_away_runners.py`.

@@ -14,7 +14,7 @@ thread ends, except in a child of `multiprocessing`, since other threads may go 
 
 Cost: Such a write takes one request longer.
 
-Test: `test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare`, in `tests/replica/test_spares.py`.
+Test: `test_a_write_that_comes_after_the_wait_at_exit_leaves_a_spare` (removed in 1a16e835), in `tests/replica/test_spares.py`.
 
 Limit: The end of `with multiprocessing.Pool()` kills its workers, which is loss-50.
 

@@ -13,6 +13,6 @@ Fix: It waits 5 s, and meanwhile pauses for at most half a second.
 
 Cost: While a spare cannot be stored, closing takes 5 s, not 2.
 
-Test: `test_on_s3_closing_outlasts_a_hung_request_or_seconds_of_throttling`, in `tests/replica/test_spares.py`.
+Test: `test_on_s3_closing_outlasts_a_hung_request_or_seconds_of_throttling` (removed in 1a16e835), in `tests/replica/test_spares.py`.
 
 Limit: A longer fault is loss-50.

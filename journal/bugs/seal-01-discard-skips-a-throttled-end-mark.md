@@ -14,4 +14,4 @@ Fix: It then lists that name, and refuses if a round has it.
 Limit: With `--discard` and no mark, a spare that lands after that look, or that cannot be read then, is still left out:
 [coda-01](coda-01-write-saved-after-a-discard.md).
 
-Test: `test_a_recovery_that_does_without_its_end_mark_still_looks_for_a_late_write`.
+Test: `test_a_recovery_that_does_without_its_end_mark_still_looks_for_a_late_write` (removed in 42c14464).

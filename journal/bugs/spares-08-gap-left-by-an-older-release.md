@@ -15,5 +15,5 @@ replaces the test for a store that has just begun to wait.
 
 Cost: One PUT after each round that an older release makes.
 
-Test: `test_a_write_outlives_head_though_an_older_release_left_rounds_with_no_spare`, in
+Test: `test_a_write_outlives_head_though_an_older_release_left_rounds_with_no_spare` (removed in 1a16e835), in
 `tests/replica/test_waiting_for_spares.py`.

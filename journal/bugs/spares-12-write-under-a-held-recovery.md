@@ -17,4 +17,4 @@ That left a store whose wait was off on a server like MinIO, where a swap lands 
 release has turned it off, this release's first round there turns it on, and so takes the end mark's name. A recovery there relies on the mark.
 A write by that older release can still be left out.
 
-Test: `test_a_held_recovery_keeps_the_write_though_an_older_release_had_turned_the_wait_off`, `test_the_recovery_keeps_the_write`, and the others in `tests/copies/test_held_recoveries.py`.
+Test: `test_a_held_recovery_keeps_the_write_though_an_older_release_had_turned_the_wait_off` (removed in 1a16e835), `test_the_recovery_keeps_the_write`, and the others in `tests/copies/test_held_recoveries.py`.

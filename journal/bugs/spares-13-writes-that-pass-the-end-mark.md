@@ -22,5 +22,5 @@ stored a stop notice, a forwarding address or the reservation of `--to` there. S
 Fix: A round waits if the store waits before it or after it. A recovery's `head` has an index that 0.2.3 refuses. Old versions are
 read past whatever a failed recovery has stored. [Held recoveries](../held-recoveries.md#writes-that-took-no-name) has the options.
 
-Test: `test_writes_are_kept_whenever_the_wait_was_turned_off` and
+Test: `test_writes_are_kept_whenever_the_wait_was_turned_off` (removed in 1a16e835) and
 `test_a_release_that_does_not_check_the_end_mark_refuses_the_head_of_a_recovery`.

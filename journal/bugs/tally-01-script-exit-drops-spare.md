@@ -13,6 +13,6 @@ owed-01.
 
 Cost: Such a script ends a request later, or up to 2 s in an outage.
 
-Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write`, in `tests/replica/test_spares.py`.
+Test: `test_a_script_that_never_closes_its_database_leaves_a_spare_of_its_last_write` (removed in 1a16e835), in `tests/replica/test_spares.py`.
 
 Later: scribe-02 and scribe-04.

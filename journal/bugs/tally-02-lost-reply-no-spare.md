@@ -12,4 +12,4 @@ Fix: The `head` of an unanswered swap is remembered, and spared once the log sho
 
 Cost: None known.
 
-Test: `test_on_s3_a_passing_fault_leaves_no_round_without_a_spare`, in `tests/replica/test_spares.py`.
+Test: `test_on_s3_a_passing_fault_leaves_no_round_without_a_spare` (removed in 1a16e835), in `tests/replica/test_spares.py`.

@@ -12,4 +12,4 @@ Fix: It goes on for about an hour, and once more at once when the database close
 
 Cost: While such PUTs fail, one every 3 s from each process that owes a spare, and closing takes 2 s.
 
-Test: `test_on_s3_a_passing_fault_leaves_no_round_without_a_spare`, in `tests/replica/test_spares.py`.
+Test: `test_on_s3_a_passing_fault_leaves_no_round_without_a_spare` (removed in 1a16e835), in `tests/replica/test_spares.py`.

@@ -12,7 +12,7 @@ Fix: A write that has been sent again after a cancel is left alone, unless `writ
 
 Cost: In such a program an async write is sent twice.
 
-Test: `test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_given_out`, in
+Test: `test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on`, in
 `tests/writer/test_interruptions.py`.
 
 Limit: If that second sending is interrupted in turn, and nobody asks for its id, a blocking write does not wait for it.

@@ -13,5 +13,5 @@ Fix: A write whose id has been given out is not sent again. Its call raises `Una
 
 Cost: None known.
 
-Test: `test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on_unless_its_id_was_given_out`, in
+Test: `test_a_write_that_was_cancelled_on_a_stopped_loop_goes_on`, in
 `tests/writer/test_interruptions.py`.

@@ -13,5 +13,5 @@ Fix: Only the program's own threads do, which are all that it counts.
 
 Cost: None.
 
-Test: `test_a_block_that_starts_a_program_never_waits_for_the_renewers_lock_with_its_own` in
+Test: `test_a_block_that_starts_a_program_never_waits_for_the_renewers_lock_with_its_own` (removed in e4047415) in
 `tests/leases/test_renewals_go_on.py`.

@@ -16,5 +16,5 @@ And without a collection since, a copy's objects are deleted only if the log is 
 Cost: After a backup, an erasure, a recovery and the loss of the trail, `recover --to` the backup keeps the erased values
 and says so (rescue-03).
 
-Test: `test_a_backup_keeps_a_commit_that_a_recovery_left_out_though_its_key_was_written_since` and
-`test_records_alone_are_no_proof_that_a_backup_may_be_deleted`, in `tests/copies/test_earlier_recoveries.py`.
+Test: `test_a_backup_keeps_a_commit_that_a_recovery_left_out_though_its_key_was_written_since` (removed in 88a846b8) and
+`test_records_alone_are_no_proof_that_a_backup_may_be_deleted` (removed in 88a846b8), in `tests/copies/test_earlier_recoveries.py`.

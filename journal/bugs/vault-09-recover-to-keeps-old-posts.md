@@ -13,5 +13,5 @@ Fix: It also deletes the posts of the same rounds. No log refers to a post, and 
 
 Cost: One more listing.
 
-Test: `test_a_recovery_at_a_place_that_the_store_moved_from_drops_its_old_posts`, in
+Test: `test_a_recovery_at_a_place_that_the_store_moved_from_drops_its_old_posts` (removed in 88a846b8), in
 `tests/copies/test_erasure_after_recovery.py`.

@@ -13,4 +13,4 @@ State: fixed
 **Cost:** One more request, where the address is not the one in `head`.
 
 **Test:** `tests/promises/test_false_reads.py`,
-`test_an_anchor_that_one_listing_leaves_out_does_not_make_the_store_a_copy`.
+`test_an_anchor_that_one_listing_leaves_out_is_still_found`.

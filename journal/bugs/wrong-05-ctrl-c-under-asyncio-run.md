@@ -14,4 +14,4 @@ that closes a database, is given the ids of the writes that this cuts short. One
 
 Cost: none known.
 
-Test: `test_a_signal_that_ends_asyncio_run_names_the_write` in `tests/writer/test_interruptions.py`.
+Test: `test_a_signal_that_ends_asyncio_run_names_the_write` (removed in 00423421) in `tests/writer/test_interruptions.py`.

@@ -14,5 +14,5 @@ rejected: another caller's saved write would pass for one's own.
 
 Cost: It reads private attributes of asyncio.
 
-Test: `test_timeouts_that_fire_together_each_name_all_of_their_own_writes_and_no_others` in
+Test: `test_timeouts_that_fire_together_each_name_all_of_their_own_writes_and_no_others` (removed in 00423421) in
 `tests/writer/test_interruptions.py`.

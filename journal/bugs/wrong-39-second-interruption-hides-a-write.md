@@ -18,7 +18,7 @@ tracebacks show that, or within one function its exception table. A lease's own 
 
 Cost: None while writing. It reads `dis.Bytecode.exception_entries`, which Python does not document.
 
-Test: `test_a_second_interruption_as_a_lease_ends_names_the_first_ones_write` and the two after it, in
+Test: `test_a_second_interruption_as_a_lease_ends_names_the_first_ones_write` (removed in 00423421) and the two after it, in
 `tests/writer/test_write_ids.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

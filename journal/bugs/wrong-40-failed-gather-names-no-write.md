@@ -15,7 +15,7 @@ leaves on a stopped loop, and names the ids that they have.
 
 Cost: After `write_ids` on such an error, a sibling that had not been sent raises `Unavailable`.
 
-Test: `test_a_gather_that_ends_with_one_childs_timeout_names_its_other_children` and the three after it, in
+Test: `test_a_gather_that_ends_with_one_childs_timeout_names_its_other_children` (removed in 00423421) and the three after it, in
 `tests/writer/test_write_ids.py`.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.

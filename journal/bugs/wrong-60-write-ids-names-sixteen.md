@@ -17,6 +17,6 @@ Test: `test_every_step_of_a_long_call_is_named` in `tests/writer/test_write_ids.
 Second fix: A `TaskGroup` kept only its newest 10,000 ids. It now keeps them all, compressed, at a few bytes each for as
 long as it lasts.
 
-Test: `test_every_write_of_a_long_task_group_is_named`, in the same file.
+Test: `test_every_write_of_a_long_task_group_is_named` (removed in 00423421), in the same file.
 
 Since: [Handles](../write-handles.md) have replaced `write_ids` and its tests.
