@@ -1408,3 +1408,4 @@ Add a new bug at the end of its mechanism's table.
 | [seed-02](seed-02-overtaken-recovery-is-not-judged.md) | the simulation cannot judge a recovery that a write overtook | fixed |
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [line-02](line-02-crash-hides-a-stop-from-the-checker.md) | the simulation forgot that a runner had been stopped, if it then crashed | fixed |
+| [tidy-01](tidy-01-a-plant-made-no-bug.md) | a planted bug no longer made a bug, so the search before a release failed | fixed |

@@ -44,7 +44,7 @@ from bucketlog.leases.watching.reprieve import Reprieve
 from bucketlog.local import on_demand_stage, thin_view
 from bucketlog.local.copy import CopyStatus, LocalView
 from bucketlog.local.merge import select, without_deletions
-from bucketlog.local.owed import OwedRound
+from bucketlog.local.owed import Owed, OwedRound
 from bucketlog.local.shared_tables import SharedTables
 from bucketlog.local.thin import Reach
 from bucketlog.local.thin_view import ThinView
@@ -750,9 +750,9 @@ def a_sealed_name_is_believed_without_its_tag(open, seal, name):
         return seal._cipher.encrypt(_nonce(stem), sealed, None)[:-16]  # the cipher is its own inverse
 
 
-@plant(OwedRound, "add", breaks=["went backwards"], needs=["burst", "get", "full link"])
-def reads_do_not_wait_for_an_answered_write(add, owed, round, chain=b""):
-    pass
+@plant(OwedRound, "highest", breaks=["went backwards"], needs=["burst", "get", "full link"])
+def reads_do_not_wait_for_an_answered_write(highest, owed):
+    return Owed()
 
 
 @plant(Answer, "decision", breaks=["saved write lost"], needs=["burst", "full link"])
