@@ -23,7 +23,7 @@ def flags_in(section):
 
 
 def flags_in_synopsis(command):
-    [synopsis] = re.findall(rf"^    bucketlog {command.name}\b(.*(?:\n     .*)*)", SECTIONS[command.name], re.M)
+    [synopsis] = re.findall(rf"^    bucketlog {command.name}\b(.*(?:\n     .*)*)", MANUAL, re.M)
     return set(re.findall(r"(?<![\w-])--?[a-zA-Z][\w-]*", synopsis))
 
 
