@@ -16,6 +16,7 @@ from bucketlog_lab.fleet import Link
 AREAS = ["agents", "assets", "builds", "caches", "deploys", "envs", "flags", "hosts"]
 AREAS += ["images", "issues", "owners", "packs", "reviews", "suites", "tests", "traces"]
 BUSY_AREA = "builds"  # runs write between this area's records, so a huge store is audited without a full scan
+SUBAREAS = 200
 STATES = ("queued", "running", "passed", "failed", "skipped")
 ZIPF_KEYS = 1_000_000
 FIRST_TS, TS_BITS = 1_760_000_000, 24
@@ -76,7 +77,7 @@ def run_key(run: str, rank: int, area: int | None = None) -> str:
 
 
 def area_prefix(area: int) -> str:
-    """One of 200 within the busy area."""
+    """Within the busy area."""
     return f"{BUSY_AREA}/p{area:03d}/"
 
 
@@ -103,7 +104,7 @@ def _text_of(noise: bytes) -> str:
 
 
 def _key(area: str, name: int) -> str:
-    return f"{area}/p{(name >> 4) % 200:03d}/{name:016x}"
+    return f"{area}/p{(name >> 4) % SUBAREAS:03d}/{name:016x}"
 
 
 async def append_records(_: Link, task: tuple[str, int, int, bool]) -> tuple[Checksum, Checksum]:
