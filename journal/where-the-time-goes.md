@@ -12,6 +12,12 @@ Runs on one host of 32 cores have left two questions that only more machines can
 
 Every figure is of bf21f837, unless it is called earlier. The two clusters took 110 core-hours.
 
+Two more are now open, and one host cannot answer either.
+
+3. A crowd fills 32 cores, and release 0.4.0 was not run on the twenty hosts, so it could not be ranked against this one. Run in turn on the same hosts, which is quicker at `sustained`, `burst` and `everyday`?
+4. The whole large fleet has run only with 500,000 records, no mirror and no failure. One host holds about 2% of it, and that model's tails are too kind.
+   What do 10,000 real checkouts do on tens of millions of records, when a third of the cloud's machines and the combiner's are lost in the peak? And with a mirror?
+
 ## The table
 
 This is the product at full size: 2,000 checkouts and 40 million records (0.8 GB), on one bucket with the `s3` profile. They ran on twenty virtual machines of 8 AMD EPYC cores, and the store on another.
