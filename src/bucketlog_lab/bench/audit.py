@@ -71,13 +71,12 @@ async def _scan(_: Link, argument: Any) -> Scanned:
     await (aio.join(order.url, order.checkout) if is_small else aio.join(order.url, order.checkout, on_demand=True))
     async with aio.open(order.checkout) as db:
         await db.sync()
-        async with db.view() as view:
-            async for record in view.scan("" if is_small else f"{BUSY_AREA}/", start=order.start, end=order.end):
-                if record.version <= order.seed.commit:
-                    scanned.seeded.add(record.key, record.value)
-                elif record.version > order.first_commit:
-                    scanned.written.add(record.key, record.value, record.version)
-                    scanned.last_change = max(scanned.last_change, record.version)
+        async for record in await db.scan("" if is_small else f"{BUSY_AREA}/", start=order.start, end=order.end):
+            if record.version <= order.seed.commit:
+                scanned.seeded.add(record.key, record.value)
+            elif record.version > order.first_commit:
+                scanned.written.add(record.key, record.value, record.version)
+                scanned.last_change = max(scanned.last_change, record.version)
     return scanned
 
 
