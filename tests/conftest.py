@@ -18,6 +18,7 @@ from bucketlog_lab.store.server.ports import bound_socket, endpoint_of
 from bucketlog_lab.store.settings import client_environ
 
 pytest.register_assert_rewrite("support")
+collect_ignore = ["benchmarks"]  # they run when named, as in `.ci/release`
 pytest_plugins = ["support.aws_settings"]
 hypothesis.settings.load_profile("ci")  # seeded, with no deadline. For new examples: --hypothesis-profile=default
 

@@ -149,20 +149,3 @@ async def test_the_attachment_that_a_poll_needs_does_not_give_way():
         saved = await publisher.run(publisher.db.put("batch", Random(0).randbytes(100_000).hex()))
         await asyncio.sleep(2.5)
         assert node.db.position.commit >= saved.commit and world.bucket.count("GET", "lineages", node.name) >= 5
-
-
-@virtual
-async def test_a_busy_logs_writers_do_not_ring_and_are_heard_promptly_even_as_it_falls_quiet():
-    with World(bucket=VirtualBucket(profile="s3")) as world:
-        nodes, waits_s = [await counted_as_large(world), *[await world.start(f"w{n}") for n in range(14)]], []
-
-        async def write(node, count):
-            for number in range(count):
-                began, ended = await times_of(node.db.put(node.name, number))
-                waits_s.append(ended - began)
-
-        await asyncio.gather(*(node.run(write(node, 5)) for node in nodes))
-        waits_s.clear()
-        rings = world.bucket.count("PUT", "inbox/bell")
-        await asyncio.gather(*(node.run(write(node, 15 + n // 2)) for n, node in enumerate(nodes)))
-        assert world.bucket.count("PUT", "inbox/bell") - rings < len(waits_s) / 4 and max(waits_s) < 1.2

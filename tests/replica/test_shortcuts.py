@@ -1,13 +1,13 @@
 """A writer asks for the spare beside its polls, or waits for the next round. Time here is virtual."""
 
 import asyncio
-from statistics import median
 from unittest.mock import AsyncMock, patch
 
 import pytest
 from support.counted_reads import is_spare
 from support.lost_heads import go_on, in_step
-from support.mirror_world import combiner_and_writers, founder, watcher
+from support.mirror_world import founder
+from support.posters import beside_a_combiner, timed_put
 from support.upkeep import head_of, until
 from support.waiting import until_async
 
@@ -25,28 +25,6 @@ from bucketlog.writer.policy.vocabulary import RequestResult
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.bucket import EXPRESS
 from bucketlog_lab.simulation.world import World
-
-
-async def beside_a_combiner(world, distance_s=0.2):
-    """Gives the combiner, and a follower that must post."""
-    world.bucket.distances_s["poster"] = distance_s
-    poster = await watcher(world, "poster", timeout=10)
-    combiner, _ = await combiner_and_writers(world, 3)
-    await asyncio.sleep(1)
-    return combiner, poster
-
-
-async def timed_put(node):
-    began = true_time()
-    await node.run(node.db.put("k", began))
-    return true_time() - began
-
-
-@virtual
-async def test_a_far_writer_spends_no_trip_on_the_spare():
-    with World(bucket=VirtualBucket(profile="s3")) as world:
-        _, poster = await beside_a_combiner(world)
-        assert median([await timed_put(poster) for _ in range(7)]) < 0.5  # with that trip it takes 0.6 s
 
 
 @pytest.mark.parametrize("has_mirror", [False, True])

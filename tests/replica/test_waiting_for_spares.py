@@ -4,10 +4,10 @@ import asyncio
 import itertools
 from contextlib import suppress
 from random import Random
-from statistics import median
 
 import pytest
 from support.places import HOME, NEW, recover_to, start_at
+from support.posters import posters_on_a_quick_server
 from support.spares import older_put, older_store
 from support.upkeep import fill, head_of, joined_records, recover
 
@@ -140,32 +140,6 @@ async def test_a_garbled_reply_does_not_pass_for_a_spare_that_is_missing(world):
         world.bucket.inject(kind, method, "lineages/", count=1, when=lambda key: "/segments/" in key)
     await node.run(node.db.put("k", 1))
     assert len(world.bucket.keys("lineages/")) == before + 1
-
-
-async def posters_on_a_quick_server(world):
-    """Eight write without a pause. Gives those that are not the combiner, each with the times that its writes took."""
-
-    async def write(db):
-        waits_s = []
-        for _ in range(20):
-            began = true_time()
-            await db.add("count")
-            waits_s.append(true_time() - began)
-        while db.is_combining and sum(not each.done() for each in writing) > 1:
-            await db.add("count")
-        return waits_s
-
-    world.bucket.is_like_minio, world.bucket.latency_s = True, 0.003
-    nodes = [await world.start(f"writer{number}") for number in range(8)]
-    writing = [node.spawn(write(node.db)) for node in nodes]
-    waits_s = await asyncio.gather(*writing)
-    return {node: waits for node, waits in zip(nodes, waits_s, strict=True) if not node.db.is_combining}
-
-
-@virtual
-async def test_posted_writes_on_a_quick_server_do_not_wait_as_if_its_spares_were_slow(world):
-    posters = await posters_on_a_quick_server(world)
-    assert median(itertools.chain(*posters.values())) < 0.1
 
 
 @virtual

@@ -4,7 +4,7 @@ import asyncio
 
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
-from bucketlog.protocol.proposals import Post, Proposal, Request, new_id
+from bucketlog.protocol.proposals import Post, Proposal, Request, decode_posts, new_id
 from bucketlog.protocol.records import Writes
 from bucketlog_lab.simulation import VirtualBucket
 from bucketlog_lab.simulation.loop import running_loop
@@ -69,3 +69,14 @@ async def write(db, commits):
         await db.commit(add={"n": 1})
         longest_s = max(longest_s, running_loop().time() - began_at)
     return longest_s
+
+
+def note_objects(world):
+    objects, store_id = [], front(world).position.store_id
+
+    def note(key, body):
+        if key.startswith(names.inbox_shard(0)):
+            objects.append(decode_posts(store_id, body))
+
+    world.bucket.on_write = note
+    return objects

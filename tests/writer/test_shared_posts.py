@@ -3,10 +3,9 @@
 import asyncio
 import os
 import select
-from statistics import mean
 
 import pytest
-from support.crowds import front, one_machines_crowd, s3_world, the_combiner, total, write
+from support.crowds import front, note_objects, one_machines_crowd, s3_world, the_combiner, total, write
 
 from bucketlog import Unavailable
 from bucketlog.errors import Corrupt, OutcomeUnknown
@@ -22,35 +21,6 @@ from bucketlog_lab.simulation.loop import running_loop
 def small_crowds(monkeypatch):
     monkeypatch.setattr(timing, "_RINGING_CROWD", 4)
     monkeypatch.setattr(timing, "_CARRYING_CROWD", 4)
-
-
-def note_objects(world):
-    objects, store_id = [], front(world).position.store_id
-
-    def note(key, body):
-        if key.startswith(names.inbox_shard(0)):
-            objects.append(decode_posts(store_id, body))
-
-    world.bucket.on_write = note
-    return objects
-
-
-def test_a_machines_writers_share_their_posts_and_the_pace_allows_for_that():
-    """Seeds need 157 posts on average, with a standard deviation of 6."""
-    assert mean(map(posts_for_300_writes, range(6))) < 165
-
-
-@virtual
-async def posts_for_300_writes(seed):
-    with s3_world(seed=seed) as world:
-        nodes = await one_machines_crowd(world)
-        objects = note_objects(world)
-        writing = [node.spawn(write(node.db, 30)) for node in nodes]
-        await asyncio.sleep(5)
-        assert front(world).combining.carried_percent > 10
-        await asyncio.gather(*writing)
-        assert await total(world) == 300
-        return len(objects)
 
 
 @virtual

@@ -18,6 +18,7 @@ from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from bucketlog.errors import Conflict, Unavailable
+from bucketlog.tasks import set_to
 from bucketlog.writer.call.interruptions import numbers
 from bucketlog.writer.call.lineage import CallLineage
 
@@ -213,12 +214,8 @@ _block: ContextVar[_Block | None] = ContextVar("bucketlog_lines", default=None)
 @contextmanager
 def own_line(only: Line | None = None) -> Iterator[None]:
     """For the block's calls, and those of the tasks that it starts."""
-    token = _block.set(_Block(only, _block.get(), {}))
-    try:
+    with set_to(_block, _Block(only, _block.get(), {})):
         yield
-    finally:
-        with suppress(ValueError):  # a task that is dropped with its loop ends in another context
-            _block.reset(token)
 
 
 def current_line(databases: Line) -> Line:
