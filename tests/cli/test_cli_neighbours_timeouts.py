@@ -46,7 +46,7 @@ async def held_up(job):
 async def block(job):
     while not os.path.exists("one"):
         await asyncio.sleep(0.05)
-    time.sleep(16)
+    time.sleep(int(sys.argv[3]))
     for _ in range(25):  # turns in which the runner sees what time it is
         await asyncio.sleep(0.1)
     is_free.set()
@@ -73,6 +73,10 @@ asyncio.run(main())
 """
 
 
+def blocked_for(seconds, cli, *arguments):
+    return cli.start(command=[sys.executable, "-c", BLOCKED_RUNNER, *arguments, str(seconds)]).communicate(timeout=200)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="a runner has a renewer only on Linux")
 def test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_kept_the_gil(cli):
     printed, errors = cli.start(command=[sys.executable, "-c", RUNNER]).communicate(timeout=200)
@@ -84,5 +88,10 @@ def test_a_job_with_a_second_of_work_left_is_not_timed_out_for_a_neighbour_that_
 )
 @pytest.mark.parametrize("blocker", ["a job", "the program"])
 def test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_on(cli, blocker, kind, outcome):
-    printed, errors = cli.start(command=[sys.executable, "-c", BLOCKED_RUNNER, kind, blocker]).communicate(timeout=200)
+    printed, errors = blocked_for(16, cli, kind, blocker)
     assert printed.strip() == outcome, errors
+
+
+def test_a_sole_async_job_is_not_timed_out_for_a_task_of_the_program_that_blocks_the_loop(cli):
+    printed, errors = blocked_for(25, cli, "held_up", "the program")
+    assert printed.strip() == b"done", errors

@@ -67,6 +67,7 @@ class BlockWatch:
         self._checkout, self._renewer, self._ttl_s = checkout, renewer, ttl_s
         self._loop = asyncio.get_running_loop()
         self._calls: dict[str, Call] = {}
+        self._in_threads: set[str] = set()  # the calls that run on while the loop is blocked
         self._slots: dict[str, int] = {}  # of the commands, and the alarms of the calls that have a timeout
         self._lock = threading.RLock()
         self._pid = os.getpid()
@@ -80,6 +81,10 @@ class BlockWatch:
             if self._renewer and left_s < math.inf:
                 due_at, stand_in = self._checkout.env.now() + left_s, self._stand_in(self._renewer, call)
                 self._post(self._renewer, call.id, Alarm(call.generation, heartbeat, due_at, stand_in))
+
+    def note_thread(self, id: str) -> None:
+        with self._lock:
+            self._in_threads.add(id)
 
     def note_child(self, child: Child, grant: Grant) -> None:
         """Call it with each of the job's leases."""
@@ -109,6 +114,7 @@ class BlockWatch:
             return
         with self._lock:
             self._calls.pop(id, None)
+            self._in_threads.discard(id)
             if self._renewer and id in self._slots:
                 self._renewer.free(self._slots.pop(id))
 
@@ -131,10 +137,10 @@ class BlockWatch:
             time.sleep(_PULSE_S)
 
     def _suspect(self) -> Call | None:
-        """The only call, or else the one whose task the loop is running."""
-        if len(self._calls) == 1:
-            return next(iter(self._calls.values()))
+        """The call whose task the loop is running. The only call is one too, unless another's task holds it up."""
         task = asyncio.current_task(self._loop)
+        if len(self._calls) == 1 and (task is None or self._in_threads):
+            return next(iter(self._calls.values()))
         return self._calls.get(_context_of(task).get(calling_job, "")) if task else None
 
 

@@ -268,6 +268,7 @@ class Executor:
 
     def _call_plainly(self, function: JobFunction, job: RunningJob, ending: Ending) -> Any:
         result, ending.is_thread_running = None, True
+        self.block_watch.note_thread(job.id)
         try:
             result = function(job)
             return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
