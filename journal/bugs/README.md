@@ -641,6 +641,7 @@ Add a new bug at the end of its mechanism's table.
 | [dune-08](dune-08-mark-is-not-taken-again.md) | after a pause, code that was timed out from outside is not counted | fixed |
 | [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | fixed |
 | [sound-03](sound-03-denial-hides-a-deleted-heartbeat.md) | where a missing key gives 403, a blocked job's write hangs after a takeover | fixed |
+| [blame-01](blame-01-sole-async-job-blamed-for-the-program.md) | a runner's only async job is timed out when the program blocks the loop | fixed |
 
 ## Commands under a lease
 
@@ -1409,3 +1410,4 @@ Add a new bug at the end of its mechanism's table.
 | [ci-15](ci-15-test-damages-an-unused-table.md) | a test of the machine's cache damaged a table that no restore needs | fixed |
 | [line-02](line-02-crash-hides-a-stop-from-the-checker.md) | the simulation forgot that a runner had been stopped, if it then crashed | fixed |
 | [tidy-01](tidy-01-a-plant-made-no-bug.md) | a planted bug no longer made a bug, so the search before a release failed | fixed |
+| [blame-02](blame-02-one-seed-of-far-writers.md) | the test of far writers fails by its seed | fixed |

@@ -21,6 +21,6 @@ noticing. `BUCKETLOG_REPLICATION` turns all of these off.
 Test: `tests/bucket/test_s3_new_replication.py`, with two real sites.
 
 Still open: In the second after replication begins, a swap is still sent unchecked, so both sites may accept one. No
-client can [rule that out](../replicated-sites.md). Test: none. Two confirmed writes have not been reproduced since the
+client can [rule that out](../replicated-sites.md). Two confirmed writes have not been reproduced on real sites since the
 fix: `test_a_swap_is_not_confirmed_if_replication_has_just_begun` shows such a swap left unconfirmed if the site marks
-it.
+it. `tests/known_issues/test_open_second_stores.py` shows the rest, with scripted sites that have yet to mark anything.

@@ -78,11 +78,11 @@ async def test_scripts_that_vanish_once_their_own_write_is_saved():
         assert max(await asyncio.gather(*map(script, nodes))) < 2
 
 
-@pytest.mark.parametrize(("near_writers", "seeds"), [(1, 1), (8, 3)])
-def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers, seeds):
+@pytest.mark.parametrize(("near_writers", "seeds", "most"), [(1, 1, 1.2), (8, 6, 1.15)])
+def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers, seeds, most):
     """Eight make few writes, so one seed's ratio is 1.1 with a standard deviation of 0.05."""
     before, after = zip(*(waits_around_far_writers_joining(near_writers, seed) for seed in range(seeds)), strict=True)
-    assert median([*itertools.chain(*after)]) < 1.2 * median([*itertools.chain(*before)])
+    assert median([*itertools.chain(*after)]) < most * median([*itertools.chain(*before)])
 
 
 @virtual
