@@ -5,6 +5,7 @@ import collections
 import itertools
 
 WRITES = {"write", "transact", "import", "rewind", "result"}
+MOST_STARTS = {"once": 1}
 REFUSALS = {"Conflict", "LeaseLost", "Unavailable", "InvalidInput", "NotRestored", "Diverged", "HistoryGone"}
 
 
@@ -15,6 +16,21 @@ def rows(state, key, is_prefix=True):
 
 def is_in_bounds(txn, sum_before):
     return "at_least" not in txn or txn["at_least"]["sum"] <= sum_before + txn["add"]["sum"] <= txn["at_most"]["sum"]
+
+
+def edited_keys(txn):
+    return {key for field in ("patch", "remove", "append") for key in txn.get(field, ())}
+
+
+def edited(record, txn, key):
+    merged = record | txn.get("patch", {}).get(key, {})
+    record = {name: value for name, value in merged.items() if value is not None}
+    for name, members in txn.get("remove", {}).get(key, {}).items():
+        if name in record:
+            record[name] = [member for member in record[name] if member not in members]
+    for name, members in txn.get("append", {}).get(key, {}).items():
+        record[name] = record.get(name, []) + [member for member in members if member not in record.get(name, [])]
+    return record
 
 
 def commit_of(call):
@@ -41,10 +57,13 @@ def grouped(calls, key):
 
 
 class Audit:
+    write_ops, most_starts = WRITES, MOST_STARTS
+
     def __init__(self, calls, jobs):
         self.calls, self.jobs, self.broken = calls, jobs, []
+        self.tried = collections.Counter()
         self.by_op = grouped(calls, lambda call: call["op"])
-        self.writes = {call["id"]: call for call in calls if call["op"] in WRITES}
+        self.writes = {call["id"]: call for call in calls if call["op"] in self.write_ops}
         self.log, self.landed, self.changes, self.versions = {}, {}, {}, collections.defaultdict(list)
         self.sums = []  # at each commit
         for check in (self.order, self.replay, self.endings, self.freshness, self.checkouts, self.watches):
@@ -53,6 +72,7 @@ class Audit:
         self.ledger()
 
     def require(self, holds, rule, *evidence):
+        self.tried[rule] += 1
         if not holds:
             self.broken.append((rule, str(evidence)[:900]))
 
@@ -66,7 +86,9 @@ class Audit:
         self.require(sorted(self.log) == list(range(1, len(self.log) + 1)), "gap in the log")
         for number, (_, message, _, changes) in sorted(self.log.items()):
             if message in self.writes:
-                self.require(self.landed.setdefault(message, number) == number, "applied twice", self.writes[message])
+                write = self.writes[message]  # a revert goes on in steps if it meets other writers
+                self.require(message not in self.landed or write["op"] == "revert", "applied twice", write)
+                self.landed[message] = number
             else:
                 self.require(not changes, "invented write", number, changes)
 
@@ -82,7 +104,7 @@ class Audit:
                 old, state = state, dict(past[write["to"]])
                 self.changes[number] = None
                 for key in old.keys() | state.keys():
-                    self.versions[key].append((number, state.get(key, (None, 0))[1]))
+                    self.versions[key].append((number, *state.get(key, (None, 0))[::-1]))
             elif write:
                 self.apply(state, number, write, logged)
             self.sums.append(state.get("sum", (0, 0))[0])
@@ -103,9 +125,8 @@ class Audit:
         doomed = {key for key in state if key.startswith(tuple(txn.get("delete_prefix", [])))}
         totals = {key: state.get(key, (0, 0))[0] + amount for key, amount in txn.get("add", {}).items()}
         changes = dict.fromkeys([*doomed, *txn.get("delete", [])]) | txn["put"] | totals
-        for key, fields in txn.get("patch", {}).items():
-            merged = (state[key][0] if key in state.keys() - doomed else {}) | fields
-            changes[key] = {name: value for name, value in merged.items() if value is not None}
+        for key in edited_keys(txn):
+            changes[key] = edited(state[key][0] if key in state and key not in doomed else {}, txn, key)
         self.require(is_in_bounds(txn, state.get("sum", (0, 0))[0]), "bound ignored", write)
         told, deleted = write.get("answer", {}), len(doomed)
         self.require(told.get("totals", totals) == totals, "wrong total", write, totals)
@@ -114,7 +135,7 @@ class Audit:
         self.changes[number] = changes
         for key, value in changes.items():
             state[key] = (value, number)
-            self.versions[key].append((number, 0 if value is None else number))
+            self.versions[key].append((number, 0 if value is None else number, value))
             if value is None:
                 del state[key]
 
@@ -126,7 +147,7 @@ class Audit:
                 self.require(is_there, "saved write lost", write)
             elif write.get("error") in REFUSALS:
                 self.require(id not in self.landed, "refused write applied", write)
-            elif write.get("error") not in (None, "OutcomeUnknown"):
+            elif write.get("error") not in (None, "OutcomeUnknown", "Unfinished" if write["op"] == "revert" else None):
                 self.require(id not in self.landed, "write applied after an error with no id to settle", write)
         for call in self.answered("outcome"):
             self.require(commit_of(call) == self.landed.get(call["write"]), "wrong outcome", call)
@@ -152,10 +173,10 @@ class Audit:
                 self.require(number >= seen.by(called), "went backwards", read)
         landings = sorted((self.writes[id]["called"], number) for id, number in self.landed.items())
         for write in self.by_op["write"]:
-            if write.get("error") == "Conflict":
+            if write.get("error") in ("Conflict", "Forbidden", "Frozen"):
                 later = landings[bisect.bisect(landings, (write["ended"],)) :]
                 span = anyone.by(write["called"]), later[0][1] if later else len(self.sums)
-                self.require(self.could_conflict(write, *span), "groundless conflict", write)
+                self.require(self.could_refuse(write, *span), "groundless refusal", write)
 
     def checkouts(self):
         """What holds across all the handles and processes of one checkout."""
@@ -170,14 +191,16 @@ class Audit:
                 elif call["op"] == "write" and call["id"] in self.landed:
                     self.require(self.landed[call["id"]] > earlier.by(call["called"]), "checkout's order", call)
 
-    def could_conflict(self, write, since, until):
+    def could_refuse(self, write, since, until):
         """Its cause must come before `until`, the commit of a write that was called after it had been refused."""
+        if write["error"] != "Conflict":
+            return False
         if not all(is_in_bounds(write["txn"], before) for before in self.sums[since:until]):
             return True
         for key, version in write["txn"].get("expect", {}).items():
-            history = [(0, 0), *self.versions[key]]
+            history = [(0, 0, None), *self.versions[key]]
             start = bisect.bisect_right(history, (since, float("inf"))) - 1
-            if any(held != version and number < until for number, held in history[start:]):
+            if any(held != version and number < until for number, held, _ in history[start:]):
                 return True
         return self.has_reset(since, until)
 
@@ -186,13 +209,13 @@ class Audit:
 
     def watches(self):
         for call in self.answered("watch"):
-            expected = []
+            expected, prefix = [], call.get("prefix", "k/")
             for number in range(call["after"] + 1, call["through"] + 1):
                 changes = self.changes.get(number, {})
                 if changes is None:
                     expected.append([number, None, None])
                 else:
-                    expected += [[number, key, value] for key, value in changes.items() if key.startswith("k/")]
+                    expected += [[number, key, value] for key, value in changes.items() if key.startswith(prefix)]
             told = call["answer"]["changes"]
             is_same = sorted(map(str, told)) == sorted(map(str, expected))
             self.require(is_same and [c[0] for c in told] == [c[0] for c in expected], "wrong watch", call, expected)
@@ -219,17 +242,20 @@ class Audit:
         starts = grouped(self.by_op["start"], lambda call: call["job"])
         results = grouped([c for c in self.by_op["result"] if c["id"] in self.landed], lambda call: call["fence"][0])
         submitted = {job["id"] for id in self.landed for job in self.writes[id].get("txn", {}).get("submit", [])}
-        self.require(submitted == {job[0] for job in self.jobs}, "ledger differs from what was submitted")
+        listed = {job["id"] for job in self.jobs if job["submitted_by"] and not job["is_hook"]}
+        self.require(submitted == listed, "ledger differs from what was submitted", submitted ^ listed)
         rewinds = [(call["to"], self.landed[call["id"]]) for call in self.by_op["rewind"] if call["id"] in self.landed]
         undone = [id for id, number in self.landed.items() if any(to < number < at for to, at in rewinds)]
         undone = {job["id"] for id in undone for job in self.writes[id].get("txn", {}).get("submit", [])}
-        for id, name, state, attempts in self.jobs:
+        for job in self.jobs:
+            id, state, attempts = job["id"], job["state"], [attempt["generation"] for attempt in job["attempts"]]
             generations = [start["generation"] for start in starts[id]]
             self.require(len(set(generations)) == len(generations), "started twice on one lease", id)
             self.require(set(generations) <= set(attempts), "start that the ledger lacks", id)
-            self.require(len(attempts) <= (1 if name == "once" else 3), "too many attempts", id)
+            self.require(len(attempts) <= self.most_starts.get(job["name"], 3), "too many attempts", id)
             self.require(len(results[id]) == (state == "done"), "results do not fit the state", id, state)
-            has_ended = state in ("done", "lost", "failed") or (state == "cancelled" and id in undone)
+            may_be_cancelled = id in undone or job["superseded_by"]
+            has_ended = state in ("done", "lost", "failed") or (state == "cancelled" and may_be_cancelled)
             self.require(has_ended, "job never ended", id, state)
             for result in results[id]:
                 self.require(result["fence"][1] == max(attempts), "finished job started", id)

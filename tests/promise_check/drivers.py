@@ -3,6 +3,7 @@
 import asyncio
 import io
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -14,7 +15,7 @@ import bucketlog
 from bucketlog import aio
 
 TTL_S = 3
-TIMEOUT_S = 3
+TIMEOUT_S = int(os.environ.get("CLIENT_TIMEOUT_S", 3))
 EXIT_CODES = {
     **dict.fromkeys(["Error", "Corrupt", "DiskError", "HistoryGone"], 1),
     "InvalidInput": 2,
@@ -28,6 +29,8 @@ EXIT_CODES = {
     "NotRestored": 9,
     "JoinRefused": 10,
     "Diverged": 10,
+    "Forbidden": 14,
+    "Frozen": 15,
 }
 
 

@@ -11,6 +11,8 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
+from promise_check.audit import Audit
 from promise_check.client import Client
 from promise_check.drivers import TTL_S, Blocking
 from promise_check.world import COMMAND, fill, send, small_disk
@@ -70,7 +72,8 @@ class Member:
             self.storm.define_jobs(self.path)
             script = 'until "$0" join "$1" $3; do sleep 1; done; until "$0" work -j 2 --ttl "$2"; do sleep 1; done'
             options = [] if self.keep is None else ["--on-demand", *(f"--keep={prefix}" for prefix in self.keep)]
-            argv = ["sh", "-c", script, COMMAND, world.url, TTL_S, " ".join(options + ["--set-aside"] * self.is_harmed)]
+            argv = ["sh", "-c", script, COMMAND, world.url, self.storm.ttl_s]
+            argv.append(" ".join(options + ["--set-aside"] * self.is_harmed))
         else:
             settings = json.dumps([str(self.path), world.url, self.role, self.staleness, self.is_harmed, self.keep])
             argv = [sys.executable, "-m", self.storm.client_module, "member", folder, settings]
@@ -78,6 +81,7 @@ class Member:
         environ["CLIENT_SEED"] = f"{self.storm.seed} {self.number} {next(self.starts)}"
         if self.number % 2:
             environ["BUCKETLOG_CACHE"] = str(folder / "cache")
+        environ |= self.storm.environ_of(self)
         with open(folder / f"member-{self.number}.log", "a") as log:
             self.process = world.start(argv, environ, cwd=self.path, stdout=log, stderr=log)
         self.wakes_at = None
@@ -118,9 +122,19 @@ def damage(file, draw):
         file.write_bytes(content)
 
 
+def recorded_calls(folder):
+    calls = {}
+    for file in (folder / "events").iterdir():
+        for line in file.read_text().split("\n")[:-1]:
+            event = json.loads(line)
+            calls.setdefault(event["id"], {}).update(event)
+    return list(calls.values())
+
+
 class Storm:
     client_module = "promise_check.client"
     stalenesses = 0, 0, 1, None
+    judge, ttl_s = Audit, TTL_S
 
     def __init__(self, world, seed):
         self.world, self.folder, self.random = world, world.folder, random.Random(seed)
@@ -136,6 +150,9 @@ class Storm:
 
     def kept_by(self, number):
         """The prefixes of a member that joins on demand, or None for a full one."""
+
+    def environ_of(self, member):
+        return {}
 
     def define_jobs(self, path):
         command = json.dumps([sys.executable, "-m", "promise_check.client", "job", str(self.folder)])
@@ -166,17 +183,21 @@ class Storm:
             per_second=3 if kind == "rate_limit" else 4000,
         )
 
+    def disk_for(self, member):
+        """On which it starts again, or None to spare it."""
+        disk = self.random.choice(["same", "old", "empty", "cloned", "damaged"])
+        return "same" if member.number == 5 else disk
+
     def _strike(self, has_small_disk):
         draw, member = self.random.random(), self.random.choice(self.members)
         if draw < 0.3 and member.wakes_at is None:
             send(member.process, signal.SIGSTOP)
-            member.wakes_at = time.monotonic() + TTL_S + self.random.random() * 4
+            member.wakes_at = time.monotonic() + self.ttl_s + self.random.random() * 4
             self.done["paused"] += 1
         elif draw < 0.65:
-            disk = self.random.choice(["same", "old", "empty", "cloned", "damaged"])
-            disk = "same" if member.number == 5 else disk
-            member.restart(disk)
-            self.done[f"killed, {disk} disk"] += 1
+            if disk := self.disk_for(member):
+                member.restart(disk)
+                self.done[f"killed, {disk} disk"] += 1
         elif draw < 0.68 and self.world.store:
             self._set_faults([])
             self.world.store.kill()
@@ -214,13 +235,8 @@ class Storm:
                         member.wakes_at = None
             stuck = self._calm()
         jobs = self._finish_jobs()
-        calls = {}
-        for file in (self.folder / "events").iterdir():
-            for line in file.read_text().split("\n")[:-1]:
-                event = json.loads(line)
-                calls.setdefault(event["id"], {}).update(event)
         stuck += [f"{log.name} has a traceback" for log in self.folder.glob("*.log") if "Traceback" in log.read_text()]
-        return list(calls.values()), jobs, stuck
+        return recorded_calls(self.folder), jobs, stuck
 
     def _calm(self):
         if self.world.store:
@@ -249,7 +265,7 @@ class Storm:
         with driver.db as db:
             inline = {"inline": lambda job: client.run_job(job.id, job.generation, driver)}
             db.work(inline, ttl=10, concurrency=8, until_idle=True)
-            jobs = [[job.id, job.name, job.state, [a.generation for a in job.attempts]] for job in db.jobs.list()]
+            jobs = msgspec.to_builtins(db.jobs.list())
             assert client.read(driver, "scan", "")
             assert client.archive(driver)
             assert not db.verify(bucket=True).repaired

@@ -1,10 +1,10 @@
-"""The faults of a storm, and how long it lasts."""
+"""Runs a storm, judges its record, and prints what happened."""
 
 import collections
+import json
 import os
 
 import pytest
-from promise_check.audit import Audit
 from promise_check.storm import Storm
 from promise_check.world import IS_LARGE, SEED
 
@@ -20,13 +20,15 @@ def weather(world, monkeypatch, seconds, kind=Storm, members=MEMBERS):
         calls, jobs, stuck = storm.run(members, seconds)
     finally:
         world.close()
-    audit = Audit(calls, jobs)
+    (world.folder / "record.json").write_text(json.dumps([calls, jobs]))
+    audit = storm.judge(calls, jobs)
     endings = collections.Counter(
         f"{call['op']} {call.get('error', 'ok' if 'answer' in call else 'with no answer')}" for call in calls
     )
     print(f"\nseed {seed} in {world.folder}: {len(calls)} calls, {len(audit.log)} commits")
-    for counts in (storm.done, endings, collections.Counter(job[2] for job in jobs)):
+    for counts in (storm.done, endings, collections.Counter(job["state"] for job in jobs)):
         print(", ".join(f"{name}: {count}" for name, count in sorted(counts.items())))
+    print("judged:", ", ".join(f"{rule}: {count}" for rule, count in sorted(audit.tried.items())))
     for rule, evidence in dict(audit.broken).items():
         print("BROKEN", sum(rule == other for other, _ in audit.broken), rule, evidence)
     if audit.broken or stuck:
