@@ -171,10 +171,10 @@ class TeamAudit(Audit):
                 if job := jobs.get(submission["id"]):
                     self.require(job["superseded_by"] in (None, newer), "superseded by the wrong job", job, newer)
                     if group and newer:
-                        is_over = job["commit"] < at and job["state"] != "lost"
+                        is_over = job["commit"] < at and job["state"] != "cancelled"  # its hook makes a loss final
                         has_started = any(attempt["generation"] > at for attempt in job["attempts"])
                         self.require(
-                            is_over or (job["state"] == "cancelled" and not has_started), "not superseded", job, at
+                            (is_over or job["state"] == "cancelled") and not has_started, "not superseded", job, at
                         )
 
     def limit(self):

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from promise_check.job_files import define, lines_in, outcomes
-from promise_check.marks import pytestmark  # noqa: F401
+from promise_check.marks import pytestmark as pytestmark
 from promise_check.world import COMMAND, SEED, send, until
 
 import bucketlog

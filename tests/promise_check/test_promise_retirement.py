@@ -10,7 +10,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from promise_check.marks import pytestmark  # noqa: F401
+from promise_check.marks import pytestmark as pytestmark
 from promise_check.storm import recorded_calls
 from promise_check.team_drivers import downloaded, fingerprint
 from promise_check.world import SEED, send, until

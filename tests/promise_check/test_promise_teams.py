@@ -4,7 +4,7 @@ import collections
 
 import pytest
 from promise_check.forgeries import require_that_forgeries_are_caught
-from promise_check.marks import pytestmark  # noqa: F401
+from promise_check.marks import pytestmark as pytestmark
 from promise_check.minio_proxy import FaultyMinio
 from promise_check.team_storms import FarTeams, MirroredTeams, NarrowCrowd, RewoundTeams, RunnersRace, TeamStorm
 from promise_check.weather import SECONDS, weather
