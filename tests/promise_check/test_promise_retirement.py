@@ -18,6 +18,7 @@ from promise_check.world import SEED, send, until
 import bucketlog
 from bucketlog_lab.store import Fault
 
+FILES_FAULTS = ["missing", "denied", "corrupt_body"]  # each strikes every file, until a try has given up
 KINDS = ["missing", "slow_down", "lost_reply", "applied_500", "late_write", "cut_body", "corrupt_body", "empty_page"]
 
 
@@ -41,8 +42,8 @@ def retire_through_harm(world, draw, writers):
     while not endings[0]:
         share = 0.8 ** endings.total()
         faults = [Fault(kind, probability=0.2 * share, seconds=1) for kind in draw.sample(KINDS, 2)]
-        harm = Fault(draw.choice(["missing", "missing", "denied", "corrupt_body"]), "GET", files, probability=share)
-        world.store.set_faults([harm, *faults])
+        unreadable = [Fault(kind, "GET", files) for kind in FILES_FAULTS[endings[1] :][:1]]
+        world.store.set_faults([*unreadable, *faults])
         retiring = world.start_command("a", "--timeout", 3, "retire", world.url, "--yes", "-o", world.folder / "export")
         send(victim := draw.choice(writers), signal.SIGSTOP)
         with suppress(subprocess.TimeoutExpired):
