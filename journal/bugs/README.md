@@ -369,6 +369,7 @@ Add a new bug at the end of its mechanism's table.
 | [walnut-03](walnut-03-thin-rounds-during-a-restore.md) | a restore drops lost rounds that a neighbour showed during its downloads | fixed |
 | [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
+| [oath-01](oath-01-unlisted-needs-for-the-whole-log.md) | the manual leaves out four things that make a narrow checkout follow the whole log | fixed |
 
 ## The mirror
 

@@ -6,6 +6,7 @@ import pytest
 from promise_check.forgeries import require_that_forgeries_are_caught
 from promise_check.marks import pytestmark as pytestmark
 from promise_check.minio_proxy import FaultyMinio
+from promise_check.team_client import PEAK_EVERY_S
 from promise_check.team_storms import FarTeams, MirroredTeams, NarrowCrowd, RewoundTeams, RunnersRace, TeamStorm
 from promise_check.weather import SECONDS, weather
 from promise_check.world import World
@@ -41,9 +42,8 @@ def test_promises_hold_under_rules_on_a_failing_minio(tmp_path, monkeypatch, min
 
 def test_promises_hold_in_peaks_of_narrow_writers(world, monkeypatch):
     calls, _, _ = weather_teams(world, monkeypatch, NarrowCrowd)
-    peaks = collections.Counter(
-        call["called"] // 4 for call in calls if call.get("is_narrow") and call["op"] == "write"
-    )
+    writes = [call for call in calls if call.get("is_narrow") and call["op"] == "write"]
+    peaks = collections.Counter(peak for peak, _ in {(it["called"] // PEAK_EVERY_S, it["client"]) for it in writes})
     print("most narrow writers in a peak:", most := max(peaks.values(), default=0))
     assert most > 100
 
