@@ -172,3 +172,14 @@ def test_a_blocking_commit_takes_its_keys_from_an_iterable_that_must_fetch(runne
         view = db.view()
         db.commit(delete=Keys())
         assert db.scan("k/").count() == 8000
+
+
+async def test_an_async_view_gets_any_key_under_a_prefix_that_it_has_fetched(runner):
+    large = rows("k/", range(2000, 9000, 2), 1)
+    with bucketlog.open(runner.with_name("full"), follow=False) as full:
+        full.commit(put=large)
+    async with aio.open(runner, max_staleness=0) as db, db.view() as view:
+        await view.fetch(prefix="k/2")
+        wanted = {key: value for key, value in (RECORDS | large).items() if key.startswith("k/2")}
+        assert {key: view.get(key).value for key in wanted} == wanted
+        assert not any(view.get(key).exists for key in ("k/2", "k/2500 and more", "k/2~"))

@@ -109,10 +109,11 @@ class View:
         read = partial(self._view.get_many, sorted(map(encode_key, keys)))
         try:
             await self._view.fetching(partial(self._pins.keeping, read))
+            if prefix is not None:
+                await self._view.fetch(*key_range(prefix), False, None, self._pins)
+                await self._view.fetch_filters(*key_range(prefix))
         except Corrupt as error:
             raise self._damaged(error) from error
-        if prefix is not None:
-            await self._fetch_range(*key_range(prefix), False, None)
 
     @cached_property
     def _pins(self) -> "Pins":

@@ -26,6 +26,7 @@ class Need(NamedTuple):
     ranges: Sequence[KeyRange] = ()
     reverse: bool = False
     size: float = math.inf
+    filtered: KeyRange | None = None  # it also needs the filters of the attachments that reach there
 
 
 class Remote(Protocol):

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from itertools import pairwise
 from typing import Final
 
-from bucketlog.local.holding import Holding, Miss, Need
+from bucketlog.local.holding import Holding, KeyRange, Miss, Need
 from bucketlog.local.lazy import lazy
 from bucketlog.local.merge import Stream, concatenate, in_step, merge, newest_by_key
 from bucketlog.local.pieces import WHOLE, Piece, PieceCache, Span
@@ -63,6 +63,10 @@ class RemoteAttachment:
             writes = attachment_writes(self._whole())
         return newest_by_key(Changes(writes.keys, writes.values, [self.commit] * len(writes.keys)))
 
+    def filter_for(self, keys: KeyRange) -> "Words | None":
+        """A `find` of any of them asks it first, but a scan does not."""
+        return self._filter if self._outline.index and self._outline.keys.may_reach(*keys) else None
+
     def _page_for(self, key: bytes) -> int | None:
         """None if it certainly lacks the key."""
         if key >= SYSTEM or not self._outline.keys.may_hold(key):
@@ -87,6 +91,8 @@ class RemoteAttachment:
     def lacking(self, need: Need) -> list[Span]:
         ranges = [each for each in need.ranges if self._outline.keys.may_reach(*each)]
         try:
+            if need.filtered:
+                self.filter_for(need.filtered)
             numbers = {number for key in need.sorted_keys if (number := self._page_for(key)) is not None}
             if not self._outline.index:
                 return [WHOLE] if (numbers or ranges) and not self._whole() else []

@@ -107,6 +107,11 @@ class ThinView(LocalView):
             return await super().fetch(start, end, reverse, limit, pins)
         await (await self.fetching(self._widened)).fetch(start, end, reverse, limit, pins)
 
+    async def fetch_filters(self, start: bytes, end: bytes) -> None:
+        await super().fetch_filters(start, end)
+        if self.wide:
+            await self.wide.fetch_filters(start, end)
+
     def _widened(self) -> LocalView:
         while self.wide is None:
             self._wait_or_raise()

@@ -25,6 +25,7 @@ from bucketlog.protocol.tables import passing
 
 if TYPE_CHECKING:
     from bucketlog.local.pins import Pins
+    from bucketlog.local.remote_attachments import RemoteAttachment
 
 T = TypeVar("T")
 Columns = tuple[list[bytes], list[bytes], list[int]]  # keys, values, versions
@@ -198,6 +199,23 @@ class LocalView:
             if is_enough and tables is self.tables:
                 return
 
+    async def fetch_filters(self, start: bytes, end: bytes) -> None:
+        """What a `get` in that range reads beside all that a scan of it does. Attachments keep theirs in memory."""
+        if (holding := self.tables.holding) and not holding.covers(start, end):
+            await self.fetching(partial(self._read_filters, (start, end)))
+
+    def _read_filters(self, keys: KeyRange) -> None:
+        try:
+            for attachment in self._attachments():
+                attachment.filter_for(keys)
+        except Miss as miss:
+            if not self._wait_for(miss, Need(filtered=keys), keys):
+                raise
+            self._read_filters(keys)
+
+    def _attachments(self) -> "list[RemoteAttachment]":
+        return [each for layer in self.layers for each in getattr(layer, "attachments", ())]
+
     def get(
         self, key: bytes, last_blocks: dict[Table, Changes] | None = None, among: Sequence[bytes] = ()
     ) -> Entry | None:
@@ -237,7 +255,7 @@ class LocalView:
         if holding.covers(*keys):
             raise lost_piece(miss.source.key) from miss
         need = need._replace(sorted_keys=[key for key in need.sorted_keys if not holding.covers(key, key + b"\0")])
-        attachments = [each for layer in self.layers if need.size for each in getattr(layer, "attachments", ())]
+        attachments = self._attachments() if need.size else []
         miss.sources = list(
             dict.fromkeys([miss.source, *cast(list[Remote], self.tables.needed_for(need)), *attachments])
         )
