@@ -4,6 +4,7 @@ import itertools
 import random
 import sys
 
+import pytest
 from msgspec.structs import replace
 
 from bucketlog.bucket.client import BucketClient
@@ -19,6 +20,7 @@ from bucketlog.protocol.manifest import Manifest
 from bucketlog.protocol.position import genesis
 from bucketlog.protocol.records import END, SYSTEM, Writes, digest_bytes, record_hash
 from bucketlog.replica.catch_up import CatchUp
+from bucketlog.replica.proof import Proof
 from bucketlog.replica.restore import restore
 from bucketlog.stored_log.shared_objects import SharedObjects
 from bucketlog.tuning import Tuning
@@ -184,7 +186,8 @@ class Published:
         if options:
             await catching_up.restore(head, Confirmation(head.position, '"e"', 5.0), **options)
         else:
-            await catching_up.reach(copy.status().position, head, Confirmation(head.position, '"e"', 5.0))
+            proof = Proof(pytest.fail, [held := copy.status().position])
+            await catching_up.reach(held, head, Confirmation(head.position, '"e"', 5.0), proof)
         assert everything(copy.view()) == self.log.rows()
         copy.check(thorough=True)
         return {r.key for r in self.bucket.requests if r.client == name and r.key.startswith("parts/")}

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from bucketlog.environment import Environment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Unavailable
+from bucketlog.local.claims import Claim, Claims
 from bucketlog.local.compaction import Compactor, tail_fullness
 from bucketlog.local.disk import damaged, entries
 from bucketlog.local.files import Files
@@ -30,6 +31,7 @@ from bucketlog.local.tail import AnyLayer, Rounds, with_rounds
 from bucketlog.local.view import LocalView, Tables, digest_after, digest_of, require_digest
 from bucketlog.local.workers import Stopped
 from bucketlog.operating_system import release_free_memory
+from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, require_chained
 from bucketlog.protocol.head import HeadHeader
 from bucketlog.protocol.manifest import total_digest
@@ -68,6 +70,7 @@ class LocalCopy:
         self.env = env
         self.files = Files(self.folder, env, store_id)
         self.owed = OwedRound(self.folder)
+        self.claims = Claims(self.files, self.owed)
         self._compactor = Compactor(self.files, self._state)
         self._database = self.files.database
         self._newest: tuple[CopyState, LocalView] | None = None
@@ -193,6 +196,20 @@ class LocalCopy:
         thin = self.thin_after(at.round, at.chain)
         return thin.mark_of(round) if thin else None
 
+    def has_reached(self, position: Position) -> bool:
+        """Whether the copy is at that very position, or still holds the round by which it came through there."""
+        if (state := self._database.last_state) and state.position == position:
+            return True
+        frames = self._held_frames(position.round - 1, at := self.files.state().position)
+        return at == position or (bool(frames) and frames[0].chain == position.chain)
+
+    def owe(self, round: int, chain: bytes) -> bool:
+        """For a saved round that could not be appended. False if a read here might pass it unchecked."""
+        if not self.claims.may_be_passed(round, chain):
+            self.owed.add(round, chain)
+        is_noted = self.owed.highest()[:2] == (round, chain[:CHAIN_BYTES].hex())
+        return is_noted and not self.claims.may_be_passed(round, chain)
+
     def thin_after(self, round: int, chain: bytes) -> "Stretch | None":
         return self.files.thin_after(self.files.state(), round, chain)
 
@@ -200,16 +217,26 @@ class LocalCopy:
         self, stretch: "Stretch", header: HeadHeader, confirmation: Confirmation, places: "list[Place]"
     ) -> bool:
         """False, with nothing changed, unless they continue what the checkout shows, or it has passed them."""
+        thin, end = self.files.thin, stretch.position
         while True:
             state = self.files.state()
             if state.keep is None or state.is_diverged or state.began_after(confirmation, self.env.boot_id()):
                 return False
-            if stretch.position.round <= state.position.round:
+            if end.round <= state.position.round:
                 self.confirm(confirmation)
                 return True
             new = replace(state, has_thin=True, history_round=max(state.history_round, header.history_round))
-            if new == state or self._database.swap(state, new):
-                return self.files.thin.extend(new, stretch, header, confirmation, places)
+            if new != state and not self._database.swap(state, new):
+                continue
+            at = old.position if (old := thin.ahead_of(new, contents := thin.writable())) else new.position
+            if end.round < at.round:
+                return True
+            is_overtaken = end.round > at.round and self.claims.may_be_passed(end.round, end.chain)
+            if is_overtaken or not stretch.passes(at.round, at.chain):
+                if self.files.state() == new:
+                    return False
+            elif thin.extend(contents, new, stretch, header, confirmation, places):
+                return True
 
     def thin_fullness(self) -> float:
         with suppress(Corrupt):  # the next poll meets it too
@@ -281,7 +308,13 @@ class LocalCopy:
                 return
 
     def _swap(self, state: CopyState, new: CopyState, rounds: Rounds) -> bool:
-        if (is_done := self._database.swap(state, new, rounds)) and rounds.frames:
+        def set_out() -> None:
+            """An append that must fail for lack of room should hold back no claim."""
+            for claim in self.claims.set_out(state, new.position):
+                if claim.round > state.position.round:
+                    _require_among(claim, rounds.frames)
+
+        if (is_done := self._database.swap(state, new, rounds, before=set_out)) and rounds.frames:
             self._appended = (state.position, new.position, rounds) if self._layers and not rounds.attachments else None
         return is_done
 
@@ -541,6 +574,14 @@ class LocalCopy:
         if not imported:
             require_digest(total_digest(part.ref for part in parts), view.position.digest)
         return parts
+
+
+def _require_among(claim: Claim, frames: list[Frame]) -> None:
+    chain = frames[claim.round - frames[0].round].chain
+    if isinstance(claim, Owed) and claim.is_contradicted_by(chain):
+        raise divergence.lost_write()
+    if isinstance(claim, Position) and claim.chain != chain:
+        raise divergence.other_history(claim)
 
 
 def _with_rounds(state: CopyState, rounds: Rounds) -> CopyState:

@@ -1,11 +1,12 @@
 """A copy on demand that is built beside the live one: a snapshot's tables by name, and the rounds after it."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
+from bucketlog.local.claims import Claim
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors
 from bucketlog.local.folder import keep_from_git
@@ -141,15 +142,15 @@ class OnDemandStage:
         for table_set, held, refs in zip(self._table_sets, (tables.parts, tables.runs), self._refs, strict=True):
             link_pieces([table for table in held if not table.ref.key and table.ref in refs], table_set)
 
-    def publish(self, rounds: Rounds, confirmation: Confirmation | None) -> bool:
-        """`rounds` lead from the snapshot to `head`. False if the live copy has moved on, and cannot be replaced."""
+    def publish(self, rounds: Rounds, confirmation: Confirmation | None, proved: Collection[Claim] | None) -> bool:
+        """`rounds` lead from the snapshot to `head`. The rest is as for `switch_to`."""
         self._require_to_head(rounds)
         (part_set, run_set), (parts, runs), base = self._table_sets, self._refs, self.snapshot.position
         names = part_set.seal_list(parts), run_set.seal_list(runs, base)
         built = CopyState(self._head.position, *names, base, rounds.change_count, rounds.expanded_bytes)
         built = replace(built, folded_round=self._folded_round, keep=self._keep, features=self._head.index.features)
         built = replace(built, snapshot=self.snapshot.key, manifest=self._manifest)
-        return switch_to(self._local, built, rounds, confirmation, repair=self._repair, replaces=self._replaces)
+        return switch_to(self._local, built, rounds, confirmation, proved, repair=self._repair, replaces=self._replaces)
 
     def _require_to_head(self, rounds: Rounds) -> None:
         snapshot, frames = self.snapshot, rounds.frames

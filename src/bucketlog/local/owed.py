@@ -6,7 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, DiskError
 from bucketlog.local.disk import disk_errors, entries
 from bucketlog.protocol.encoding import pack, unpack
 
@@ -25,24 +25,16 @@ class Owed(NamedTuple):
         return not self.is_contradicted_by(marks.get(self.round, b""))
 
 
-class OwedRound:
-    """It is the name of one empty file, apart from the copy's state, which a full disk or damage can hold back.
+class NotedRound:
+    """A round, as the name of the one empty file in a folder.
 
     A rename takes no room, and fails if another process has renamed the file first. So the round only grows, and while
     the name that was last seen exists, nothing has changed.
     """
 
     def __init__(self, folder: Path) -> None:
-        self.folder = folder / "owed"
-        self._name, self._marks_path = str(self.folder), folder / "owed-marks"
+        self.folder, self._name = folder, str(folder)
         self._seen = Owed()  # when it was the only file
-        self._own = Owed()  # whatever the disk does
-        self.is_unnoted = False  # other processes could not be told of this one's last round
-
-    def highest(self) -> Owed:
-        """Ask before taking a view. Unless it has changed, this is one system call."""
-        seen = self.on_disk()
-        return seen if seen.round >= self._own.round else self._own
 
     def on_disk(self) -> Owed:
         if not ((seen := self._seen).path and os.access(seen.path, os.F_OK)):
@@ -50,60 +42,29 @@ class OwedRound:
                 seen = self._look()
         return seen
 
-    def prepare(self) -> None:
-        """Makes the file before a write is sent, since afterwards there may be no room for one."""
-        with disk_errors(self.folder), suppress(FileNotFoundError):  # a deleted checkout answers no read
-            if not (self._seen.path and os.access(self._seen.path, os.F_OK)):
-                self._file()
+    def raise_to(self, round: int, chain: bytes) -> Owed:
+        """Gives what is noted then, which is another's if that was no lower."""
+        new = self._named(round, chain)
+        old = self._seen if self._seen.path and self._seen.round < round else self.on_disk()
+        while old.round < round:
+            old = new if old.path and self._replace(old, new) else self._file()
+        return old
 
-    def add(self, round: int, chain: bytes = b"") -> None:
-        if round <= self._own.round and not self.is_unnoted:
-            return
-        new = self._own = max(self._own, self._named(round, chain))
-        try:
-            old = self._seen if self._seen.path else self._file()
-            while old.round < new.round:
-                try:
-                    os.rename(old.path, new.path)
-                    old = self._seen = new
-                except FileNotFoundError:
-                    old = self._file()
-            self.is_unnoted = False
-        except OSError:
-            self.is_unnoted = True
+    def drop_chain(self, old: Owed) -> bool:
+        """False if another process has replaced `old`."""
+        return self._replace(old, self._named(old.round, b""))
 
-    def succeed(self, old: Owed, round: int, marks: Mapping[int, bytes]) -> bool:
-        """Like `add`, but False if another process has replaced `old`. The marks are of rounds in its log."""
-        with suppress(OSError):
-            self._marks_path.write_bytes(pack(marks))
+    def _replace(self, old: Owed, new: Owed) -> bool:
         try:
-            if old.path and not self.is_unnoted:
-                os.rename(old.path, self._named(round, marks[round]).path)
+            os.rename(old.path, new.path)
         except FileNotFoundError:
             return False
-        except OSError:
-            pass  # `add` meets it too
-        self.add(round, marks[round])
+        self._seen = new
         return True
-
-    def marks(self) -> dict[int, bytes]:
-        """Those that were last given to `succeed`, by any process. Empty if they are lost or half written."""
-        try:
-            return unpack(self._marks_path.read_bytes(), dict[int, bytes])
-        except (OSError, Corrupt):
-            return {}
 
     def _named(self, round: int, chain: bytes) -> Owed:
         start = chain[:CHAIN_BYTES].hex()
         return Owed(round, start, f"{self._name}/{round}-{start}".removesuffix("-"))
-
-    def restart(self) -> None:
-        """For a folder that is about to be given its first copy."""
-        with disk_errors(self.folder):
-            for owed in self._noted():
-                with suppress(FileNotFoundError):  # another join is doing the same
-                    os.unlink(owed.path)
-            self._file()
 
     def _file(self) -> Owed:
         while not (found := self._look()).path:
@@ -125,3 +86,61 @@ class OwedRound:
     def _noted(self) -> list[Owed]:
         names = [(path.name.partition("-"), str(path)) for path in entries(self.folder)]
         return sorted(Owed(int(round), chain, path) for (round, _, chain), path in names if round.isdecimal())
+
+
+class OwedRound(NotedRound):
+    """It is kept apart from the copy's state, which a full disk or damage can hold back."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder / "owed")
+        self._marks_path = folder / "owed-marks"
+        self._own = Owed()  # whatever the disk does
+        self.is_unnoted = False  # other processes could not be told of this one's last round
+
+    def highest(self) -> Owed:
+        """Ask before taking a view. Unless it has changed, this is one system call."""
+        seen = self.on_disk()
+        return seen if seen.round >= self._own.round else self._own
+
+    def prepare(self) -> None:
+        """Makes the file before a write is sent, since afterwards there may be no room for one."""
+        with disk_errors(self.folder), suppress(FileNotFoundError):  # a deleted checkout answers no read
+            if not (self._seen.path and os.access(self._seen.path, os.F_OK)):
+                self._file()
+
+    def add(self, round: int, chain: bytes = b"") -> None:
+        if round <= self._own.round and not self.is_unnoted:
+            return
+        new = self._own = max(self._own, self._named(round, chain))
+        try:
+            self.raise_to(new.round, bytes.fromhex(new.chain))
+            self.is_unnoted = False
+        except (OSError, DiskError):
+            self.is_unnoted = True
+
+    def succeed(self, old: Owed, round: int, marks: Mapping[int, bytes]) -> bool:
+        """Like `add`, but False if another process has replaced `old`. The marks are of rounds in its log."""
+        with suppress(OSError):
+            self._marks_path.write_bytes(pack(marks))
+        try:
+            if old.path and not self.is_unnoted and not self._replace(old, self._named(round, marks[round])):
+                return False
+        except OSError:
+            pass  # `add` meets it too
+        self.add(round, marks[round])
+        return True
+
+    def marks(self) -> dict[int, bytes]:
+        """Those that were last given to `succeed`, by any process. Empty if they are lost or half written."""
+        try:
+            return unpack(self._marks_path.read_bytes(), dict[int, bytes])
+        except (OSError, Corrupt):
+            return {}
+
+    def restart(self) -> None:
+        """For a folder that is about to be given its first copy."""
+        with disk_errors(self.folder):
+            for owed in self._noted():
+                with suppress(FileNotFoundError):  # another join is doing the same
+                    os.unlink(owed.path)
+            self._file()

@@ -1,11 +1,12 @@
 """A second copy of the records, built beside the live one from parts, layers and rounds."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import groupby
 from pathlib import Path
 
 from bucketlog.errors import Corrupt, DiskError
+from bucketlog.local.claims import Claim
 from bucketlog.local.compaction import is_one_runful, merged_run, run_of
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.disk import disk_errors, entries, link, remove_tree, require_room, sync
@@ -62,6 +63,7 @@ class StagedCopy:
         self._runs = [Table(self._run_set, ref) for ref in runs]
         self._backlog, self._backlog_changes, self._backlog_bytes = Rounds(), 0, 0
         self._recent: list[Frame] = []
+        self._built: CopyState | None = None
         self._downloads = PartPool(local.folder / DOWNLOADS, 0o777)  # the checkout's folder says who may enter
         self._cache = machine_cache(local.env, local.folder)
         self._pools = [self._downloads, *([self._cache] if self._cache else [])]
@@ -216,18 +218,29 @@ class StagedCopy:
         if self._cache:
             self._cache.trim(self._local.env.tuning.cache_bytes)
 
-    def publish(self, confirmation: Confirmation | None, inline: Sequence[Frame], *, repair: bool) -> bool:
-        """Make this the live copy, in one step. False if the live copy is too far ahead to be replaced.
+    def publish(
+        self,
+        confirmation: Confirmation | None,
+        inline: Sequence[Frame],
+        proved: Collection[Claim] | None = None,
+        *,
+        repair: bool,
+    ) -> bool:
+        """Make this the live copy by `switch_to`. After `Unproved`, it may be called again.
 
         `inline` are frames that end at the stage's position, kept for `recent_frames` if they reach further back.
         """
-        tables, recent = (view := self.view()).tables, max(self._recent, list(inline), key=len)
-        require_readable((features := Features.of(view)).to_read)
-        names = self._part_set.seal(tables.parts), self._run_set.seal(self._trimmed_runs(tables), self.position)
-        built = CopyState(self.position, *names, self.position, folded_round=self._folded_round, features=features)
-        if is_live := switch_to(self._local, built, Rounds(recent), confirmation, repair=repair):
+        built = self._built = self._built or self._seal()
+        recent = max(self._recent, list(inline), key=len)
+        if is_live := switch_to(self._local, built, Rounds(recent), confirmation, proved, repair=repair):
             self._share(repair)
         return is_live
+
+    def _seal(self) -> CopyState:
+        tables = (view := self.view()).tables
+        require_readable((features := Features.of(view)).to_read)
+        names = self._part_set.seal(tables.parts), self._run_set.seal(self._trimmed_runs(tables), self.position)
+        return CopyState(self.position, *names, self.position, folded_round=self._folded_round, features=features)
 
     def _trimmed_runs(self, tables: Tables) -> list[Table]:
         """A layer has a deletion for every lease and job that came and went, which would slow each scan of them."""

@@ -172,13 +172,18 @@ class StateDb:
         return self._decoded[1]
 
     def swap(
-        self, expected: CopyState | None, state: CopyState, added: Rounds | None = None, forget_through: int = -1
+        self,
+        expected: CopyState | None,
+        state: CopyState,
+        added: Rounds | None = None,
+        forget_through: int = -1,
+        before: Callable[[], None] | None = None,
     ) -> bool:
         """False, with nothing written, unless the state is still `expected`."""
         if expected and forget_through >= 0:
             note_rounds(self._folder, state.position.store_id, self.readable_frames(forget_through))
         change, (last_data, last_state) = _change(state, added, forget_through), self._decoded
-        if not self._file.swap(last_data if last_state is expected else _encode(expected), change):
+        if not self._file.swap(last_data if last_state is expected else _encode(expected), change, before):
             return False
         self._decoded = change.state, state
         return True

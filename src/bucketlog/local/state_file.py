@@ -169,13 +169,26 @@ class StateFile:
         self._known = known
         return known
 
-    def swap(self, expected: bytes, change: Change) -> bool:
-        """False, with nothing changed, unless the state is still `expected`. Two equal swaps may count as one."""
-        require_room(self._env, self._folder, len(change.state) + len(change.frames) + len(change.attachments))
+    def swap(self, expected: bytes, change: Change, before: Callable[[], None] | None = None) -> bool:
+        """False, with nothing changed, unless the state is still `expected`. Two equal swaps may count as one.
+
+        `before` is called once there is known to be room.
+        """
+        self._require_room(change)
+        if before:
+            before()
         while (known := self.writable()) and known.state == expected:
             if self._append(known, change):
                 return True
         return False
+
+    def follow(self, known: Contents, change: Change) -> bool:
+        """Like `swap`, but False after any other entry. `known` must come from `writable`."""
+        self._require_room(change)
+        return self._append(known, change)
+
+    def _require_room(self, change: Change) -> None:
+        require_room(self._env, self._folder, len(change.state) + len(change.frames) + len(change.attachments))
 
     def writable(self) -> Contents | None:
         """Like `contents`, but it finishes any rewrite that has been sealed."""

@@ -1,8 +1,11 @@
 """Makes files that were built beside the live copy take its place, in one step."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from bucketlog.errors import Corrupt
+from bucketlog.local.claims import Claim, Unproved
 from bucketlog.local.copy import LocalCopy
 from bucketlog.local.damage_note import take_damage_note
 from bucketlog.local.holding import Keep
@@ -15,6 +18,7 @@ def switch_to(
     built: CopyState,
     rounds: Rounds,
     confirmation: Confirmation | None,
+    proved: Collection[Claim] | None,
     *,
     repair: bool,
     replaces: Keep | None = None,
@@ -22,6 +26,7 @@ def switch_to(
     """`rounds` end at the new state's position. False if the live copy has moved on, and cannot be replaced.
 
     A copy on demand takes the place only of one that keeps the same prefixes, or those that it `replaces`.
+    Raises `Unproved` if it would pass any claim but those that are `proved`. A recovery gives None.
     """
     database, position, boot_id = local.files.database, built.position, local.env.boot_id()
     while True:
@@ -52,6 +57,9 @@ def switch_to(
         state = replace(state, began=began, has_thin=has_thin).confirmed(confirmation, boot_id)
         # Its own files may be newer than the history, but the machine's cache need not be.
         state = replace(state, purged_round=min([built.folded_round, state.history_round, *purged]))
+        claims = local.claims.set_out(held, position)
+        if proved is not None and (unproved := [claim for claim in claims if claim not in proved]):
+            raise Unproved(unproved)
         may_replace = repair or held is None  # with no position, nothing is lost and no repair could reach it
         if database.restart(held, state, Rounds.joined([rounds, later]), may_replace=may_replace):
             database.make_durable()

@@ -151,32 +151,37 @@ class ThinTail:
         most_rounds = _ROUNDS_FACTOR * tuning.tail_rounds
         return max(state.change_count / tuning.tail_changes, state.size / tuning.tail_bytes, rounds / most_rounds)
 
+    def writable(self) -> Contents:
+        while (contents := self._file.writable()) is None:
+            self._file.install([Change(_NONE)], lambda: self.contents() is None)
+        return contents
+
+    def interrupt(self) -> None:
+        """No `extend` of earlier contents succeeds after this. Another's entry, if it comes first, does as well."""
+        self._file.follow(contents := self.writable(), Change(contents.state))
+
     def extend(
-        self, copy: CopyState, stretch: Stretch, header: HeadHeader, told: Confirmation, places: list[Place]
+        self,
+        contents: Contents,
+        copy: CopyState,
+        stretch: Stretch,
+        header: HeadHeader,
+        told: Confirmation,
+        places: list[Place],
     ) -> bool:
-        """False, with nothing changed, unless they continue what the checkout shows, or it has passed them."""
-        boot_id = self._env.boot_id()
-        while True:
-            if (contents := self.contents()) is None:
-                self._file.install([Change(_NONE)], lambda: self.contents() is None)
-                continue
-            old = self.ahead_of(copy, contents)
-            at = old.position if old else copy.position
-            if stretch.position.round < at.round:
-                return True
-            if not stretch.passes(at.round, at.chain):
-                return False
-            stamp: tuple[float, float] = told.vouched or (told.sent_at, told.sent_wall)
-            if old and old.boot_id == boot_id:
-                stamp = max(stamp, (old.confirmed_at, old.confirmed_wall))
-            added = stretch.since(at)
-            row = _encode(at, added) if added.position.round > at.round else b""
-            after_round, count, size = (old.after_round, old.change_count, old.size) if old else (at.round, 0, 0)
-            sizes = count + len(added.changes.keys), size + len(row)
-            new = ThinState(header, copy.began, after_round, *sizes, places, boot_id, *stamp)
-            change = Change(_encode(at, new), -1 if old else EVERY_ROUND, stretch.position.round * bool(row), row)
-            if self._file.swap(contents.state, change):
-                return True
+        """They must pass through what the checkout shows. False, with nothing changed, if the file has moved on."""
+        boot_id, old = self._env.boot_id(), self.ahead_of(copy, contents)
+        at = old.position if old else copy.position
+        stamp: tuple[float, float] = told.vouched or (told.sent_at, told.sent_wall)
+        if old and old.boot_id == boot_id:
+            stamp = max(stamp, (old.confirmed_at, old.confirmed_wall))
+        added = stretch.since(at)
+        row = _encode(at, added) if added.position.round > at.round else b""
+        after_round, count, size = (old.after_round, old.change_count, old.size) if old else (at.round, 0, 0)
+        sizes = count + len(added.changes.keys), size + len(row)
+        new = ThinState(header, copy.began, after_round, *sizes, places, boot_id, *stamp)
+        change = Change(_encode(at, new), -1 if old else EVERY_ROUND, stretch.position.round * bool(row), row)
+        return self._file.follow(contents, change)
 
     def is_untidy(self, copy: CopyState) -> bool:
         """As this process last saw it."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing, nullcontext, suppress
 from functools import partial
 from itertools import count
@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing, logger
 from bucketlog.errors import Corrupt, Diverged, HistoryGone
+from bucketlog.local.claims import Claim
 from bucketlog.local.copy import Confirmation, LocalCopy
 from bucketlog.local.footprints import note_leap
 from bucketlog.local.holding import Keep
@@ -18,6 +19,7 @@ from bucketlog.protocol import divergence
 from bucketlog.protocol.frames import Frame, attachment_payload
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.position import RECOVERY_GAP, Position
+from bucketlog.replica.proof import Proof
 from bucketlog.replica.routes import Routes
 from bucketlog.stored_log.lost_snapshots import LostSnapshots
 from bucketlog.stored_log.rounds import list_rounds, read_attachments, read_rounds, split_after_attachments
@@ -35,7 +37,9 @@ _BESIDE_S = 0.035  # the quickest request, within the bucket's region. Further a
 _FULL_LINK_S = 1.0  # where reading `head` takes longer than this, only the bytes count
 _CHECK_BEAT_S = 0.25
 
-LastCheck = Callable[[], Awaitable[object]]  # before the switch to the files of a restore
+
+class _Unprovable(Exception):
+    """A short cut to a snapshot cannot show that the log has one of the checkout's claims."""
 
 
 class CatchUp:
@@ -47,34 +51,26 @@ class CatchUp:
         self._local = local
         self._tailfuls = 0.0  # applied by this catch-up since it last compacted
         self._has_asked_again = False
-        self.replayed: tuple[Position, Position] | None = None  # how far the last replay came, and its `head`
         self.left_uncompacted = False  # it made runs, and did not merge them
         self.lost_snapshots = LostSnapshots(client, client.env.tuning.streamed_bytes)  # a tail is held in memory
         self.progress: Progress | None = None
         self.limit_bytes_per_s: float | None = None
-        self.before_switching: LastCheck | None = None  # a join's
+        self.before_switching: Callable[[], Awaitable[object]] | None = None  # a join's
 
     async def apply(self, frames: list[Frame], store_id: bytes, confirmation: Confirmation | None) -> None:
         """They may end before the confirmed position, which then only says when they were asked for."""
         ends_there = confirmation and (not frames or frames[-1].round >= confirmation.position.round)
         if ends_there and not any(frame.has_attachments for frame in frames):
-            self._append(frames, {}, confirmation)
+            self._local.append(frames, {}, confirmation)
             self._tailfuls = 0.0
             return
         for batch in split_after_attachments(frames):
             attachments = await read_attachments(self._objects, store_id, batch, keep=self._local.keep_prefixes)
-            self._append(batch, attachments, confirmation)
+            self._local.append(batch, attachments, confirmation)
             if ends_there and batch[-1] is frames[-1]:
                 self._tailfuls = 0.0
             else:
                 await self._bound_the_tail(batch)
-
-    def _append(self, frames: list[Frame], attachments: Mapping[str, bytes], confirmation: Confirmation | None) -> None:
-        """An answer may have come while they were being downloaded."""
-        owed = self._local.owed.highest()
-        if any(frame.round == owed.round and owed.is_contradicted_by(frame.chain) for frame in frames):
-            raise divergence.lost_write()
-        self._local.append(frames, attachments, confirmation)
 
     async def _bound_the_tail(self, applied: list[Frame]) -> None:
         """Reads and writes wait for this, so it is only for a long replay, and leaves folding for later.
@@ -89,9 +85,7 @@ class CatchUp:
             with suppress(Corrupt):  # whoever next reads the damaged file starts the repair
                 await self._client.env.offload(partial(self._local.compact, quick=True))
 
-    async def reach(
-        self, held: Position, head: Head, confirmation: Confirmation, check: LastCheck | None = None
-    ) -> None:
+    async def reach(self, held: Position, head: Head, confirmation: Confirmation, proof: Proof) -> None:
         tuning, planner = self._client.env.tuning, None
         cost = self._replay_cost(held, head) - tuning.replay_bias_bytes
         if self._local.keep_prefixes is None:
@@ -104,43 +98,38 @@ class CatchUp:
             is_restored = cost == math.inf or skipped_bytes > tuning.layer_log_bytes + repeated_bytes
         if is_restored:
             await self.require_prefix(held, head)
-        elif await self._replay(held, head, confirmation):
+        elif await self._replay(held, head, confirmation, proof):
             self._local.confirm(confirmation)
             self._tailfuls = 0.0
             return
-        await self.restore(head, confirmation, check, held=held, planner=planner)
+        await self.restore(head, confirmation, proof, held=held, planner=planner)
 
     async def restore(
         self,
         head: Head,
         confirmation: Confirmation,
-        check: LastCheck | None = None,
+        proof: Proof | None = None,
         *,
         repair: bool = False,
         held: Position | None = None,
         planner: "Planner | None" = None,
     ) -> None:
         """For a poll, which is made again if this raises `Missing`."""
-
-        async def check_all() -> None:
-            for each in filter(None, (self.before_switching, check)):
-                await each()
-
         if (keep := self._local.keep_prefixes) is None:
             planner = planner or self._planner(head)
             if not self._has_asked_again and planner.offer_beyond_head():
                 self._has_asked_again = True  # once, since the offer may be of another history with this store's id
                 raise Missing("Another checkout on this machine has seen a newer head")
-            await self._restore_whole(head, confirmation, repair, held, planner, check_all)
+            await self._restore_whole(head, confirmation, repair, held, planner, proof)
         else:
-            await self._restore_on_demand(head, confirmation, keep, repair, check_all)
+            await self._restore_on_demand(head, confirmation, keep, repair, proof)
 
     async def rebuild(self, head: Head, keep: Keep | None) -> None:
         """Replace a copy on demand that has reached `head` with one that keeps those prefixes, or every record."""
         if keep is None:
-            await self._restore_whole(head, None, check=self.before_switching)
+            await self._restore_whole(head, None)
         else:
-            await self._restore_on_demand(head, None, keep, check=self.before_switching)
+            await self._restore_on_demand(head, None, keep)
 
     async def move_by_thin(self, head: Head) -> None:
         """To its newest snapshot, if thin rounds lead there. It needs only the index, and is no fresher afterwards."""
@@ -157,39 +146,36 @@ class CatchUp:
         """`shown` is where it leaps from, and has been proved to be in the log. Without it, it goes by thin rounds."""
         from bucketlog.replica.on_demand import restore_on_demand
 
-        held, at, only_by_thin = self._local.status(), head.index.snapshots[-1].position, shown is None
+        held, at = self._local.status(), head.index.snapshots[-1].position
 
-        async def may_pass(owed: Owed) -> bool:
-            if owed.round > at.round or self._local.shows(owed):
-                return True
-            return not only_by_thin and await self._has_saved_round(head, owed)
+        async def require(claim: Claim) -> None:
+            if isinstance(claim, Owed):
+                is_proved = self._local.shows(claim) or (shown and await self._has_saved_round(head, claim))
+            else:
+                is_proved = self._leads_by_thin(claim, shown or at)
+                is_proved = is_proved or (shown and await self._is_in_history(self._client, claim, head))
+            if not is_proved:
+                raise _Unprovable
 
-        async def require_passable(owed: Owed) -> None:
-            if not await may_pass(owed):
-                raise Missing("The log does not show a round that this checkout has just saved")
-
-        owed = self._local.owed.highest()
-        if not (await may_pass(owed) and held and held.keep is not None and held.confirmed_at is not None):
+        if not (held and held.keep is not None and held.confirmed_at is not None):
             return False
-
-        async def check_again() -> None:
-            await self.check_newly_owed(owed, at, require_passable)
-            is_new = (later := self._local.shown_position()) not in (shown, at) and later.round <= at.round
-            if is_new and not await self._is_in_history(self._client, later, head):
-                raise Missing("Another process has shown more rounds, which the log may lack")
-
-        check = check_again if shown else None
         stamp = Confirmation(at, "", held.confirmed_at, held.confirmed_wall, held.history_round, held.origins)
-        options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, check
-        await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=only_by_thin)
+        proof = Proof(require)
+        options = Head(at, head.combining, [], head.index), stamp, held.keep, False, None, None, None, proof
+        try:
+            await proof.extend(self._local.claims.on_the_way(self._local.files.state(), at))
+            await restore_on_demand(self._client, self._objects, self._local, *options, only_by_thin=not shown)
+        except _Unprovable:
+            return False
         if has_moved := self._local.files.state().position == at:
             note_leap(self._local.folder, held.position, at)
         return has_moved
 
-    async def check_newly_owed(self, checked: Owed, goal: Position, require: Callable[[Owed], Awaitable[None]]) -> None:
-        """An answer may have come during a restore's downloads. Once the copy has passed its round, none can tell."""
-        while checked.round < (owed := self._local.owed.highest()).round <= goal.round:
-            await require(checked := owed)
+    def _leads_by_thin(self, start: Position, goal: Position) -> bool:
+        if start == goal:
+            return True
+        stretch = self._local.thin_after(start.round, start.chain)
+        return stretch is not None and stretch.passes(goal.round, goal.chain)
 
     async def _has_saved_round(self, head: Head, owed: Owed) -> bool:
         with suppress(HistoryGone):
@@ -203,11 +189,11 @@ class CatchUp:
         confirmation: Confirmation | None,
         keep: Keep,
         repair: bool = False,
-        check: LastCheck | None = None,
+        proof: Proof | None = None,
     ) -> None:
         from bucketlog.replica.on_demand import restore_on_demand
 
-        options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, check
+        options = confirmation, keep, repair, self.progress, self.limit_bytes_per_s, self.before_switching, proof
         restore = partial(restore_on_demand, self._client, self._objects, self._local)
         await self.lost_snapshots.go_round(head, lambda it: restore(it, *options))
 
@@ -218,14 +204,14 @@ class CatchUp:
         repair: bool = False,
         held: Position | None = None,
         planner: "Planner | None" = None,
-        check: LastCheck | None = None,
+        proof: Proof | None = None,
     ) -> None:
         """A layer of the log is only a short cut. It goes round one that is lost, and a repair trusts none."""
         from bucketlog.replica.restore import restore
 
         planner, limit = planner or self._planner(head), self.limit_bytes_per_s
         run = partial(restore, self._client, self._local, head, confirmation, progress=self.progress)
-        run = partial(run, before_switching=check)
+        run = partial(run, before_switching=self.before_switching, proof=proof)
         try:
             await run(plan=await planner.plan(held, only_resets=repair), repair=repair, limit_bytes_per_s=limit)
         except (Missing, DamagedObject):
@@ -344,7 +330,7 @@ class CatchUp:
             return math.inf
         return routes.replay_cost(held, snapshots[-1].position)
 
-    async def _replay(self, held: Position, head: Head, confirmation: Confirmation) -> bool:
+    async def _replay(self, held: Position, head: Head, confirmation: Confirmation, proof: Proof) -> bool:
         """False on meeting a reset that only a restore can pass."""
         rounds = read_rounds(self._objects, head, held.round, after_bytes=held.log_bytes)
         async with aclosing(rounds) as batches:
@@ -353,5 +339,5 @@ class CatchUp:
                 if any(frame.needs_snapshot for frame in frames):
                     return False
                 await self.apply(frames, held.store_id, confirmation)
-                self.replayed = (held := frames[-1].position(held.store_id)), head.position
+                proof.proved.add(held := frames[-1].position(held.store_id))
         return True

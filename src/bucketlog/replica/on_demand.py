@@ -13,6 +13,7 @@ from bucketlog.local.tail import Rounds
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import Manifest
+from bucketlog.replica.proof import Proof
 from bucketlog.replica.restore import Pacer, switch
 from bucketlog.stored_log.ranges import RangeReader
 from bucketlog.stored_log.rounds import list_between, list_rounds, read_attachments
@@ -34,6 +35,7 @@ async def restore_on_demand(
     progress: Progress | None,
     limit_bytes_per_s: float | None,
     before_switching: Callable[[], Awaitable[object]] | None,
+    proof: Proof | None,
     *,
     only_by_thin: bool = False,
 ) -> None:
@@ -97,4 +99,4 @@ async def restore_on_demand(
 
     await run_all([fetch_kept_somehow(), fetch_rounds()])
     publish = partial(stage.publish, rounds, confirmation)
-    await switch(client, local, publish, confirmation, repair, before_switching, lambda: None)
+    await switch(client, local, publish, confirmation, repair, before_switching, proof, lambda: None)

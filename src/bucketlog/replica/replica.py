@@ -12,6 +12,7 @@ from bucketlog.bucket.client import Action, BucketClient, BucketHandle, DamagedO
 from bucketlog.bucket.interface import Fetched, Hint, MaySend, Stored, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, DiskError, Diverged, Error, HistoryGone, NotRestored, Unavailable
+from bucketlog.local.claims import Claim
 from bucketlog.local.copy import Confirmation, CopyStatus, LocalCopy
 from bucketlog.local.disk import unusable
 from bucketlog.local.folder import read_membership, write_membership
@@ -34,6 +35,7 @@ from bucketlog.replica.bulletin import Bulletin
 from bucketlog.replica.catch_up import CatchUp
 from bucketlog.replica.mirror_trust import MirrorTrust
 from bucketlog.replica.new_lineages import NewLineages
+from bucketlog.replica.proof import Proof
 from bucketlog.replica.reader import Answer, HeadRequests, Sent
 from bucketlog.replica.state import Known, after_round
 from bucketlog.stored_log.rounds import list_rounds
@@ -244,18 +246,26 @@ class Replica:
         self._client.refusals.is_combining = True  # the log waits for its confirmation
         await confirm(head, reply.etag, Moment(sent.at, sent.wall))  # so that a rival round never enters the copy
         frame, found = head.frames[-1], Finding(Step.APPLY, head.header(), head.frames[-1:], head)
+        confirmation = Confirmation.of(found.header, reply.etag, sent.at, sent.wall)
+        is_held = self._hold_own(head, attachments, confirmation)
+        if not (is_held or self._local.owe(frame.round, frame.chain)):
+            return Unknown(Hint.FAILED, "another process has taken the local copy past its round")
         self._see(found, reply.etag)
         self.known = replace(self.known, swapped_round=frame.round)
-        if not frame.is_reset and not self.is_damaged:
-            try:
-                confirmation = Confirmation.of(found.header, reply.etag, sent.at, sent.wall)
-                self._local.append([frame], attachments, confirmation)
+        if is_held:
+            with suppress(DiskError):
                 self._confirm(sent, confirmation, [frame])
-                return reply
-            except (Corrupt, DiskError, Diverged) as error:
-                logger.warning("a saved round could not be applied here: %s", error)
-        self._local.owed.add(frame.round, frame.chain)
         return reply
+
+    def _hold_own(self, head: Head, attachments: Mapping[str, bytes], confirmation: Confirmation) -> bool:
+        """Whether the copy then has the last round. A neighbour may have been quicker, even in another history."""
+        try:
+            if not (self.is_damaged or (head.frames[-1].is_reset and not self._local.has_reached(head.position))):
+                self._local.append(head.frames[-1:], attachments, confirmation)
+                return self._local.has_reached(head.position)
+        except (Corrupt, DiskError, Diverged) as error:
+            logger.warning("a saved round could not be applied here: %s", error)
+        return False
 
     async def relocate(self, bucket: BucketHandle) -> None:
         """Read and write at another place from now on, as will the checkout's later processes."""
@@ -380,35 +390,30 @@ class Replica:
             is_owed = (held.position.round if held else 0) < (owed := self._local.owed.highest()).round
             if is_owed and not self._is_among_thin(owed, found, held):
                 await self._require_owed(found, owed)
-            check = partial(self._check_again, found, held, owed, await self._require_thin(found, held))
+            proved = owed, await self._require_thin(found, held), held.position if held else None
+            proof = Proof(partial(self._require_claim, found), proved)
             if found.step is Step.APPLY or found.head is None:
                 await self.catch_up.apply(found.frames, self.store_id, confirmation)
             elif found.step is Step.CATCH_UP and held:
-                await self.catch_up.reach(held.position, found.head, confirmation, check)
+                await self.catch_up.reach(held.position, found.head, confirmation, proof)
             else:
                 if held:
                     await self.catch_up.require_prefix(held.position, found.head, is_damaged=True)
-                await self.catch_up.restore(found.head, confirmation, check, repair=self.is_damaged)
+                await self.catch_up.restore(found.head, confirmation, proof, repair=self.is_damaged)
                 self.is_joining = self.is_damaged = False
+            if (found.frames or found.step is not Step.APPLY) and not self._local.has_reached(found.header.position):
+                raise Unavailable("Another process has taken the local copy past a reply that it cannot compare")
         finally:
             self.applying -= 1
             self._client.refusals.showing -= found.step is Step.APPLY
 
-    async def _check_again(self, found: Finding, held: CopyStatus | None, owed: Owed, thin: Position | None) -> None:
-        """For what the checkout has saved or shown during a restore's downloads."""
-        await self.catch_up.check_newly_owed(owed, found.header.position, partial(self._require_owed, found))
-        await self._require_thin(found, held, checked=thin)
-        at, goal = self._local.identity()[1], found.header.position
-        neighbour_moved_it = held and at != held.position and self.catch_up.replayed != (at, goal)
-        if neighbour_moved_it and at and at.store_id == goal.store_id and at.round < goal.round:
-            await self._require_shown(found, at)
+    async def _require_claim(self, found: Finding, claim: Claim) -> None:
+        await (self._require_owed(found, claim) if isinstance(claim, Owed) else self._require_shown(found, claim))
 
-    async def _require_thin(
-        self, found: Finding, held: CopyStatus | None, checked: Position | None = None
-    ) -> Position | None:
+    async def _require_thin(self, found: Finding, held: CopyStatus | None) -> Position | None:
         """Gives the last of the thin rounds, if there are any."""
         shown = thin.position if held and (thin := self._thin_header(held)) else None
-        if shown and shown != checked and shown.round <= found.header.position.round:
+        if shown and shown.round <= found.header.position.round:
             await self._require_shown(found, shown)
         return shown
 

@@ -1,13 +1,14 @@
 """Builds a copy of the records from a snapshot and the rounds after it."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, cast
 
 from bucketlog.bucket.client import BucketClient, DamagedObject, Missing
 from bucketlog.errors import Corrupt
+from bucketlog.local.claims import Claim, Unproved
 from bucketlog.local.copy import Confirmation, LocalCopy, LocalView
 from bucketlog.local.staging import StagedCopy
 from bucketlog.local.tail import Rounds
@@ -17,6 +18,7 @@ from bucketlog.protocol.head import Head
 from bucketlog.protocol.index import SnapshotRef
 from bucketlog.protocol.manifest import PartRef, decode_manifest, total_digest
 from bucketlog.protocol.position import Position
+from bucketlog.replica.proof import Proof
 from bucketlog.replica.routes import Overlay
 from bucketlog.stored_log.rounds import read_attachments, read_rounds
 from bucketlog.stored_log.shared_objects import download_once
@@ -46,6 +48,7 @@ async def restore(
     progress: Progress | None = None,
     limit_bytes_per_s: float | None = None,
     before_switching: Callable[[], Awaitable[object]] | None = None,
+    proof: Proof | None = None,
 ) -> None:
     """Bring the copy to `head.position` in one step, unless it has passed that meanwhile.
 
@@ -56,23 +59,30 @@ async def restore(
     stage, overlays = plan or Plan(await stage_of(client, local, head.index.snapshots[-1]))
     await _advance(client, stage, head, None, overlays, progress, limit_bytes_per_s)
     publish = partial(stage.publish, confirmation, head.frames, repair=repair)
-    await switch(client, local, publish, confirmation, repair, before_switching, stage.release_downloads)
+    await switch(client, local, publish, confirmation, repair, before_switching, proof, stage.release_downloads)
 
 
 async def switch(
     client: BucketClient,
     local: LocalCopy,
-    publish: Callable[[], bool],
+    publish: Callable[[Collection[Claim] | None], bool],
     confirmation: Confirmation | None,
     repair: bool,
     before_switching: Callable[[], Awaitable[object]] | None,
+    proof: Proof | None,
     release: Callable[[], None],
 ) -> None:
-    """The last steps of any restore."""
+    """The last steps of any restore. Only a recovery, or one that passes no round, has no `proof`."""
     offload = client.env.offload
     if before_switching:
         await before_switching()
-    if not await offload(publish):
+    while True:
+        try:
+            is_live = await offload(partial(publish, proof.proved if proof else None))
+            break
+        except Unproved as unproved:
+            await cast(Proof, proof).extend(unproved.claims)
+    if not is_live:
         if repair:
             raise Missing("The local copy moved on while it was being repaired", advice="Try again.")
         if confirmation:
@@ -101,7 +111,7 @@ async def make_whole(
         await run_all([*download.lanes(), run_each(sorted(rounds.spared), fetch)])
         await offload(partial(stage.apply, rounds.frames, rounds.attachments))
         publish = partial(stage.publish, None, tail.frames[-client.env.tuning.kept_rounds :], repair=False)
-        await switch(client, local, publish, None, False, None, stage.release_downloads)
+        await switch(client, local, publish, None, False, None, None, stage.release_downloads)
 
     reset_commit = next((frame.commit for frame in tail.frames[:1] if frame.is_reset), 0)
     try:

@@ -121,11 +121,14 @@ class AnswerFetcher:
         owed = local.owed.highest()
         if answer.round <= local.shown_position().round:
             return local.shown_mark(answer.round) == mark
+        if local.claims.may_be_passed(answer.round, mark):
+            return False
         if answer.round <= owed.round:
             marks = {answer.round: mark} if answer.round == owed.round else local.owed.marks()
             return marks.get(answer.round) == mark and owed.is_among(marks)
         marks = answer.marks | {answer.round: mark}
-        return (owed.is_among(marks) or local.shows(owed)) and local.owed.succeed(owed, answer.round, marks)
+        is_noted = (owed.is_among(marks) or local.shows(owed)) and local.owed.succeed(owed, answer.round, marks)
+        return is_noted and not local.claims.may_be_passed(answer.round, mark)
 
     async def _get(self, key: str, length: int | None = None) -> bytes:
         """Empty, and so no object's bytes, if it fails."""

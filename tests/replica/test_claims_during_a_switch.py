@@ -1,10 +1,9 @@
-"""Open bugs in which a restore passes rounds that its checkout gained meanwhile, and that a rollback has lost."""
+"""Just as a restore switches its files, the checkout gains rounds that a rollback has lost. Time here is virtual."""
 
 import asyncio
-from contextlib import suppress
+from functools import partial
 
 import pytest
-from open_bugs import expect, open_bug
 from support.narrow_stores import OWN, busy_store, regrow_and_stall_a_restore
 from support.stalled_restores import RESTORING, any_copy, stall_a_restore
 from support.waiting import until_async
@@ -31,13 +30,12 @@ async def stop_at_the_switch(node):
     return may_switch
 
 
-async def expect_no_absence(node, key):
+async def require_divergence(node, key):
     await asyncio.sleep(5)
-    with suppress(Diverged):
-        expect((await node.run(node.db.get(key))).exists, "a record that the checkout had is absent")
+    with pytest.raises(Diverged):
+        await node.run(node.db.get(key))
 
 
-@open_bug("hemlock-01")
 @any_copy
 @virtual
 async def test_whole_rounds_that_a_neighbour_shows_during_the_switch_are_checked(joining):
@@ -47,10 +45,9 @@ async def test_whole_rounds_that_a_neighbour_shows_during_the_switch_are_checked
         may_switch = await stop_at_the_switch(node)
         await show_lost()
         may_switch.set()
-        await expect_no_absence(node, "lost")
+        await require_divergence(node, "lost")
 
 
-@open_bug("hemlock-01")
 @pytest.mark.parametrize("by_layer", [False, True])
 @virtual
 async def test_an_answer_that_comes_during_the_switch_is_checked(by_layer):
@@ -70,10 +67,9 @@ async def test_an_answer_that_comes_during_the_switch_is_checked(by_layer):
         bucket.heal(answers)
         await writing
         bucket.heal(), may_switch.set()
-        await expect_no_absence(node, f"{OWN}lost")
+        await require_divergence(node, f"{OWN}lost")
 
 
-@open_bug("hemlock-01")
 @pytest.mark.parametrize("by_layer", [False, True])
 @virtual
 async def test_thin_rounds_that_a_neighbour_shows_during_the_switch_are_checked(by_layer):
@@ -94,4 +90,31 @@ async def test_thin_rounds_that_a_neighbour_shows_during_the_switch_are_checked(
         assert (await other.run(other.db.get(f"{OWN}lost"))).exists
         other.crash()
         bucket.heal(), may_switch.set()
-        await expect_no_absence(node, f"{OWN}lost")
+        await require_divergence(node, f"{OWN}lost")
+
+
+@pytest.mark.parametrize("meanwhile", ["the disk fills", "a neighbour sets out", "it does so as the round is noted"])
+@virtual
+async def test_an_answer_needs_no_room_but_is_not_believed_once_a_neighbour_may_pass_it(meanwhile):
+    async with busy_store(section_keep_s=20) as store:
+        node, bucket = await store.laptop(max_staleness=None), store.bucket
+        await node.run(node.db.sync())
+        bucket.inject("missing", "GET", names.HEAD, client=node.name)
+        answers = bucket.inject("missing", "GET", names.ANSWERS, client=node.name)
+        writing = node.spawn(node.db.put(f"{OWN}k", 1))
+        await until_async(lambda: any(names.ANSWERS in key for key in bucket.objects), 5, 0.01)
+        local, full = checkout_of(node.db)._local, store.writers[0]
+        await asyncio.sleep(0.5)
+        await full.run(full.db.sync())
+        set_out, succeed = partial(local.claims.set_out, None, checkout_of(full.db).position), local.owed.succeed
+        if meanwhile == "the disk fills":
+            node.machine.set_free_bytes(0)
+        elif meanwhile == "a neighbour sets out":
+            set_out()
+        else:
+            local.owed.succeed = lambda *args: [set_out(), succeed(*args)][1]
+        bucket.heal(answers)
+        await asyncio.wait([writing], timeout=3)
+        assert writing.done() == (meanwhile == "the disk fills")
+        node.machine.set_free_bytes(None), bucket.heal()
+        assert (await writing).commit == (await node.run(node.db.get(f"{OWN}k"))).version
