@@ -62,6 +62,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Replicated sites](replicated-sites.md) | Why they are refused | Failing over to a replica now takes [`recover --to`](one-live-store.md). |
 | [The local copy](local-copy.md) | The tail, runs and parts | A full disk and lost unsynced writes were later tested, [from outside](promise-check.md) and on [many machines](many-machines.md). |
 | [Replay or restore](replay-or-restore.md) | How a checkout catches up | It may now go by [layers](layers-in-a-checkout.md#catching-up). |
+| [Passing a claim](passing-a-claim.md) | How a copy moves on with no lock, and yet drops nothing that its checkout has shown or saved | |
 | [Layers in a checkout](layers-in-a-checkout.md) | How reads, catch-ups, rewinds and imports use layers | |
 | [One copy on a machine](one-copy-on-a-machine.md) | How checkouts share what they sort and fold | |
 | **Upkeep** | | |

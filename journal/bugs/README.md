@@ -275,7 +275,8 @@ Add a new bug at the end of its mechanism's table.
 | [wrong-56](wrong-56-old-reply-enters-a-new-copy.md) | a reply from before a rollback puts a lost commit in a new copy | fixed |
 | [twin-01](twin-01-another-process-writes-past-a-lost-write.md) | a checkout's second process hides that the bucket has lost a write of the first | fixed |
 | [twin-02](twin-02-post-on-its-way-hides-a-lost-write.md) | a post that was on its way hides that the bucket has lost a neighbour's write | fixed |
-| [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | open |
+| [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | fixed |
+| [latch-01](latch-01-own-round-passed-by-a-neighbour.md) | a write is called saved after a neighbour has passed its round in another history | fixed |
 
 ## The local copy, its folder and the machine's cache
 
@@ -335,7 +336,7 @@ Add a new bug at the end of its mechanism's table.
 | [stalls-11](stalls-11-verify-on-demand-on-a-full-disk.md) | `verify` on demand fails on a full disk | partly fixed |
 | [stalls-12](stalls-12-ascending-kept-runs.md) | kept runs with ascending keys never merge | fixed |
 | [stalls-17](stalls-17-scan-raises-not-fetched.md) | an awaited scan on demand raised `NotFetched` | fixed |
-| [pins-01](pins-01-get-after-a-fetched-prefix.md) | `get` raises `NotFetched` under a prefix that the view has fetched | open |
+| [pins-01](pins-01-get-after-a-fetched-prefix.md) | `get` raises `NotFetched` under a prefix that the view has fetched | fixed |
 | [tide-05](tide-05-pool-reads-on-demand-in-an-outage.md) | on demand, an outage fails a job that reads from a thread pool | fixed |
 | [isle-07](isle-07-held-export-is-stale.md) | `export --held` gives records that have been changed or deleted | fixed |
 | [other-40](other-40-move-cannot-finish-on-demand.md) | a checkout on demand cannot finish an interrupted move | fixed |

@@ -1,6 +1,6 @@
 # pins-01: `get` raises `NotFetched` under a prefix that the view has fetched
 
-State: open
+State: fixed
 
 Found by: reading, while tracing stalls-17.
 
@@ -9,9 +9,7 @@ it raised `NotFetched`. It needs a large commit in the tail that reaches the pre
 
 Cause: `fetch` reads a prefix as a scan does, and a scan needs no filters. A `get` asks each attachment's filter first.
 
-Tried: No fix.
-
-Left to try: Let `view.fetch` also fetch the filters of the attachments that reach its prefix. Reading a held page without
+Fix: `view.fetch` also fetches the filters of the attachments that reach its prefix. A scan still does not. Reading a held page without
 the filter is simpler, but would make every `get` after a scan decode a page of each attachment.
 
-Test: none. A throw-away test on `varied_store` showed it.
+Test: `test_an_async_view_gets_any_key_under_a_prefix_that_it_has_fetched`, in `tests/on_demand/test_on_demand_interfaces.py`.

@@ -9,6 +9,6 @@ Showed: A narrow checkout's write was decided, and the bucket was put back and r
 
 Cause: The owed round was checked only as a restore began. [twin-03](twin-03-late-answer-is-believed.md) had added a second check to appends alone.
 
-Fix: Every restore and leap checks again, just before it switches files, if the owed round has grown and it would pass that. An answer that is taken during the switch itself, which makes no request, is still not checked: see [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md).
+Fix: Every restore and leap checks again, just before it switches files, if the owed round has grown and it would pass that. The rule of [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) has since replaced that check.
 
 Test: `test_an_answer_that_comes_while_a_restore_passes_its_round_is_checked`, in `tests/narrow/test_narrow_writes.py`.

@@ -1,0 +1,53 @@
+# Passing a claim
+
+## The problem
+
+A checkout *claims* a round when it shows it or calls a write in it saved. If the bucket is put back, that round may be lost, and the checkout must then raise `Diverged`.
+It can do so only until its copy passes the round, since the evidence goes with the old files.
+
+Claims lie in three files: the copy's state, the thin rounds, and the name of the owed round. Any process may change any of them, and may be stopped at any line, so there is no lock.
+Four fixes had each added a check before some step: [twin-03](bugs/twin-03-late-answer-is-believed.md), [walnut-01](bugs/walnut-01-answer-during-a-restore.md), [walnut-03](bugs/walnut-03-thin-rounds-during-a-restore.md)
+and the first part of [hemlock-01](bugs/hemlock-01-rounds-gained-during-a-restore.md). Each left the gap between its check and the step.
+
+## Options
+
+Only the last was built here, so the others have no figures.
+
+| Option | Why not |
+|---|---|
+| A lock around checks and switch | A stopped process would block the rest. |
+| Every claim also swaps the state, so that a racing move fails | It costs followers nothing, but takes room. A write that was saved as the disk filled would end as `OutcomeUnknown`. Each narrow poll would append twice. |
+| Keep the evidence after the move, and have readers prove it | The owed round would need a second state, which each reader and each later write must respect. Thin rounds would be noticed, but no longer kept. |
+| Guard only the switch | It is free, but an append has the same gap. |
+| **A move first notes where it is going** | Chosen. It costs a rename for each append. |
+
+## The rule
+
+The mover renames `passing/ROUND`, and then reads the claims. A claimant notes its round, and then reads `passing`. So at least one sees the other.
+A restore that finds a claim that it has not proved goes back to the bucket, proves it, and switches again. An append compares the claim with the rounds in its hand.
+
+Thin rounds show as soon as they are stored, so their writer cannot look afterwards. It looks first, and the mover adds an empty entry to their file, which fails any append that was prepared earlier.
+
+The note never goes down, so a mover that dies leaves nothing to clean up. Answers and thin rounds from before it are not believed, and the log gives those verdicts.
+
+## Wrong guesses
+
+- A round alone seemed enough for the note. But a writer whose own append fails has then set out to pass its own round. So the note has the chain too, until two movers disagree on it.
+- Noting before the check for room would let a neighbour's hopeless appends, on a full disk, refuse every answer. So an append sets out only once there is room.
+- The hole seemed to need a restore. A plain replay beside a stopped writer [showed it too](bugs/latch-01-own-round-passed-by-a-neighbour.md).
+
+## The cost
+
+This is the median CPU time of a call, on ext4 and a very busy host, with the virtual bucket, so it includes no HTTP. In each of three runs, 2,000 calls took the step or skipped it at random.
+
+| Call | Without | With |
+|---|---|---|
+| A poll that brings one round | 860, 904, 930 µs | 912, 959, 986 µs |
+| A lone put | 2,741, 2,897, 2,970 µs | 2,757, 3,013, 3,037 µs |
+
+We had guessed 18 µs, from a loop of renames. It is about 55. Five alternate runs of the whole old and new code differed by 17 to 257 µs for a poll, with a median of 59.
+A poll that brings nothing pays nothing, and no request is added. A checkout that was once narrow also adds the empty entry whenever its copy moves, which was not measured.
+
+## What it leaves
+
+A recovery's restore proves no claim that arrives while it runs. Nor can a repair see whole rounds that a neighbour appends to a state which the repair cannot read.
