@@ -11,7 +11,7 @@ from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.polling import Polling
-from bucketlog_lab.simulation import true_time, virtual
+from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 
 
 @virtual
@@ -51,6 +51,18 @@ async def test_a_peaks_answers_do_not_wait_for_later_rounds(monkeypatch):
         await asyncio.gather(*puts)
         assert sum(key.startswith(names.ANSWERS) for key in store.bucket.objects) == len(nodes)
         store.bucket.heal(swaps)
+
+
+@virtual
+async def test_in_a_large_fleet_it_asks_for_its_answer_before_it_posts_again():
+    async with busy_store(bucket=VirtualBucket(profile="s3")) as store:
+        count = Polling(None, 5000, 10_000, store.bucket.time(), 5400)
+        await store.call(checkout_of(store.full.db).update(lambda view: count.replacing(view, "count")))
+        node, began_at = await store.laptop(), true_time()
+        for number in range(10):
+            await node.run(node.db.put(f"{OWN}x", number))
+        posts = [it for it in store.bucket.requests if it[1:3] == (node.name, "PUT") and names.first_id_of_post(it.key)]
+        assert is_on(node) and len(posts) <= 11 and true_time() - began_at < 10 * 0.75
 
 
 @virtual

@@ -276,7 +276,7 @@ def busy_round(log, commits):
     )
 
 
-def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
+def test_sections_grow_in_a_peak_and_shrink_some_seconds_after_it():
     log = SectionedLog(declared={"teams": Channel(["teams/*/"], 8)})
     calm = [busy_round(log, 4).sections_end for _ in range(200)]
     offsets = {id: row.offset for id, row in log.rows.items()}
@@ -292,10 +292,22 @@ def test_sections_grow_in_a_peak_and_shrink_after_a_quiet_minute():
     def rooms():
         return [each.room for each in log.keeper._layouts[log.head.position.chain].sections]
 
-    in_the_peak, after = rooms(), [busy_round(log, 4).sections_end for _ in range(501)]
+    in_the_peak, after = rooms(), [busy_round(log, 4).sections_end for _ in range(121)]
     assert all(now >= then for now, then in zip(rooms(), in_the_peak, strict=True))
-    after += [busy_round(log, 4).sections_end for _ in range(399)]
-    assert after[500] > 2 * calm[-1] > after[-1]
+    after += [busy_round(log, 4).sections_end for _ in range(779)]
+    assert after[120] > 2 * calm[-1] > after[-1]
+
+
+def test_where_reads_are_scarce_the_rounds_move_down_only_after_notice():
+    log = SectionedLog(declared={"teams": Channel(["teams/*/"], 8)})
+    log.heads[0] = replace(log.head, pace_ms=1600)
+    calm = [len(busy_round(log, 4).encode()) for _ in range(200)]
+    peak = [len(busy_round(log, 80).encode()) for _ in range(20)]
+    heads = [busy_round(log, 4) for _ in range(550)]
+    moves = [(old, new) for old, new in pairwise(heads) if new.origins[0] > old.origins[0]]
+    assert moves and all(old.combining.origin_moves_ms and new.origins[0] == old.origins[1] for old, new in moves)
+    assert heads[-1].sections_end < heads[0].sections_end / 2
+    assert min(len(head.encode()) for head in heads[-100:]) < min(2 * max(calm), peak[-1] / 2)
 
 
 def test_a_short_peak_seldom_moves_a_section_twice():

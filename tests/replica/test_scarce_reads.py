@@ -5,12 +5,14 @@ from itertools import pairwise
 from math import inf
 from random import Random
 from statistics import mean, median
+from unittest import mock
 
 import pytest
 from support.counted_reads import counted_as_large, times_of
 
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
+from bucketlog.replica.reader import HeadRequests
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.virtual_fleet import READS_PER_S, VirtualFleet
@@ -69,6 +71,11 @@ async def test_a_throttled_read_of_the_index_does_not_ask_for_more():
         assert (await owner.run(checkout_of(owner.db).head(only_index=True))).frames == []
 
 
+async def follow(node):
+    async for _ in node.db.follow():
+        pass
+
+
 async def busy_large_store(world, followers, distance_s=0.0):
     """Three writers keep a combiner at work, and the log grows by about 20 kB a second."""
     writers, random = [await counted_as_large(world), await world.start("w1"), await world.start("w2")], Random(0)
@@ -76,10 +83,6 @@ async def busy_large_store(world, followers, distance_s=0.0):
     async def write(node):
         while True:
             await node.db.put(node.name, random.randbytes(2500).hex())
-
-    async def follow(node):
-        async for _ in node.db.follow():
-            pass
 
     nodes = []
     for number in range(followers):
@@ -149,3 +152,52 @@ async def test_the_attachment_that_a_poll_needs_does_not_give_way():
         saved = await publisher.run(publisher.db.put("batch", Random(0).randbytes(100_000).hex()))
         await asyncio.sleep(2.5)
         assert node.db.position.commit >= saved.commit and world.bucket.count("GET", "lineages", node.name) >= 5
+
+
+@virtual
+async def test_a_process_that_cannot_use_its_neighbours_news_does_not_leave_its_tries_to_them():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        await busy_large_store(world, 0)
+        host = world.machine("host").with_cache()
+        nodes = [machine.new_node() for machine in (host, world.machine("guest").beside(host))]
+        for node in nodes:
+            await node.run(node.join())
+            await node.run(node.open())
+            node.spawn(follow(node))
+        await asyncio.sleep(5)
+        (late := nodes[1]).pause()
+        await asyncio.sleep(30)
+        fault = world.bucket.inject("slow_down", "GET", "head", client=late.name)
+        late.resume()
+        since, _ = await times_of(asyncio.sleep(12))
+        times = [since, *polls(world, late, since), true_time()]
+        assert max(b - a for a, b in pairwise(times)) < 1.5 * header(world).pace_ms / 1000
+        world.bucket.heal(fault)
+        commit = header(world).position.commit
+        await asyncio.sleep(5)
+        assert late.db.position.commit >= commit
+
+
+@virtual
+async def test_a_refused_read_of_all_of_head_does_not_repeat_the_polls_that_led_to_it():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        await busy_large_store(world, 0)
+        node = await world.start("late", follow=False)
+        await node.run(node.db.sync())
+        await asyncio.sleep(70)
+        poller, counts = checkout_of(node.db)._poller, []
+        with mock.patch.object(HeadRequests, "whole", refusing(HeadRequests.whole, world, node)):
+            for _ in range(3):
+                since = true_time()
+                assert not await node.run(poller.poll())
+                counts.append(len(polls(world, node, since)))
+        assert counts[0] > 1 and counts[1:] == [1, 1]
+        assert await node.run(poller.poll())
+
+
+def refusing(whole, world, node):
+    async def refused(requests, *arguments):
+        world.bucket.inject("slow_down", "GET", "head", client=node.name, count=1)
+        return await whole(requests, *arguments)
+
+    return refused

@@ -210,7 +210,8 @@ class Head(Struct, frozen=True):
         has_ended = self.combining.combiner and combining == CombinerInfo()
         if has_ended and self.header().frames_bytes > 8 * tuning.inline_min_bytes:  # the next racers all read it whole
             tuning = replace(tuning, inline_recent_s=0, inline_min_bytes=0)
-        is_burst = combining.crowd >= tuning.burst_crowd  # whose rounds are large, and each is uploaded again
+        # A burst's rounds are large, and each is uploaded again. But where reads are scarce, followers are then late.
+        is_burst = combining.crowd >= tuning.burst_crowd and not self._has_scarce_reads
         recent_s = tuning.inline_recent_s / (3 if is_burst else 1) + self.pace_ms / 1000
         # Each move of the origin costs every follower a request. But a lone writer may upload `head` from far away.
         kept_bytes = tuning.inline_min_bytes * (2 if combining.combiner else 1)
@@ -232,11 +233,15 @@ class Head(Struct, frozen=True):
             step = max(step, min(int(spaced), tuning.inline_max_bytes // 2))
         origin, next_origin = self.origins or (frame.log_bytes, 0)
         is_due = highest >= next_origin + least_step * is_put_off or self.combining.origin_moves_ms > 0
-        may_wait = is_due and bool(combining.combiner) and not is_burst and highest < next_origin + step // 2
+        is_bloated = frame.log_bytes - (self.frames or [frame])[0].start > 2 * tuning.inline_max_bytes
+        gives_notice = self._has_scarce_reads and bool(combining.combiner) and not is_bloated
+        if gives_notice and highest >= next_origin + step // 2 and not self.combining.origin_moves_ms:
+            next_origin = highest  # one move then drops a whole peak, or the room that sections have left
+        has_zeros = sections_end < self.sections_end and not (gives_notice and sections_end)
         notice_ms = 0
-        if origin > oldest.start - front_bytes or sections_end < self.sections_end:  # or their room would be zeros
+        if origin > oldest.start - front_bytes or has_zeros:
             origin, next_origin = highest, highest + step
-        elif may_wait and (left_ms := self._notice_left_ms(frame.time)):
+        elif is_due and gives_notice and (left_ms := self._notice_left_ms(frame.time)):
             notice_ms = left_ms
         elif is_due and highest >= next_origin:
             # Rounds are sealed in batches. Two moves in a row would lose every follower, so a busy log makes one.
@@ -249,11 +254,15 @@ class Head(Struct, frozen=True):
             at, combining, frames, index, self.pace_ms, (origin, next_origin), FORMAT_VERSION, self.mirror, sections_end
         )
 
+    @property
+    def _has_scarce_reads(self) -> bool:
+        return is_tight(self.pace_ms) and not self.mirror
+
     def _notice_left_ms(self, time: float) -> int:
         """Of a move that is due. Unannounced, it would double a whole fleet's reads for one poll."""
         if left_ms := self.combining.origin_moves_ms:
             return max(0, left_ms - max(1, round(1000 * (time - self.position.time))))
-        return _NOTICE_MS if is_tight(self.pace_ms) and not self.mirror else 0
+        return _NOTICE_MS
 
     def delay_s(self, stored_at: float) -> float:
         """How long after its round's time it was stored, given that date in whole seconds; 0 if it was by `made_by`."""

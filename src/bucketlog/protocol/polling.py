@@ -15,6 +15,7 @@ POLLING_KEY: Final = SYSTEM + b"polling"
 _FAR_S: Final = 0.12
 _TIGHT_PACE_MS: Final = 1250
 _HARMLESS_SHARE, _GAIN = 0.1, 2.5  # a steeper response would overshoot, since a whole fleet makes it at once
+_HALVING_CROWD: Final = 1000  # writers, whose needs are about half of the fleet's polls
 
 
 class Polling(msgspec.Struct, frozen=True):
@@ -76,6 +77,11 @@ def is_tight(pace_ms: int) -> bool:
 def fleets_slowdown(refused_share: float) -> float:
     """Of the pace, where reads are scarce. See journal/one-pace-for-a-fleet.md."""
     return 1 + _GAIN * max(0.0, refused_share - _HARMLESS_SHARE)
+
+
+def crowds_stretch(crowd: int, tuning: Tuning) -> float:
+    """The paces that a crowd adds between polls, where reads are scarce. See journal/a-large-fleets-peak.md."""
+    return min(1.0, crowd / _HALVING_CROWD) if crowd >= tuning.burst_crowd else 0.0
 
 
 def share_of_polls(checkouts: int, distance_s: float, tuning: Tuning) -> float:

@@ -44,6 +44,7 @@ _MOST_ROUNDS_PER_S: Final = 32  # a faster log keeps fewer seconds
 _TICKS: Final = 6  # in the time for which entries are kept
 _MOST_FORMER_PLACES: Final = 8
 _LATEST_S, _PEAK_S = 0.4, 2.5  # over which the present rate is taken, and for which a new room allows it to last
+_OVERSIZED, _OVERSIZED_QUIET = 4, 0.25  # a room of so many times its need is a past peak's, and shrinks sooner
 _NOTES_BYTES, _PLACE_BYTES = ENVELOPE_BYTES + 32 + 19 * (_TICKS + 3), 16 + 15 * _MOST_FORMER_PLACES  # at most
 
 Tick = tuple[int, float]  # a round, and its time
@@ -268,7 +269,8 @@ class _Placer:
     def _rooms(self) -> list[int]:
         tuning, rooms = self._tuning, []
         for each in self._sections:
-            is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + tuning.section_quiet_s
+            quiet_s = tuning.section_quiet_s * (_OVERSIZED_QUIET if each.room > _OVERSIZED * each.need else 1)
+            is_refitted = not each.room or each.need > each.room or self._now > each.filled_at + quiet_s
             if is_refitted or 2 * each.need > each.room:
                 each.filled_at = self._now
             fitting = each.need * 3 // 2 + int(self._coming_s * each.usual_per_s)

@@ -61,6 +61,7 @@ class HeadRequests:
         self.count = 0
         self._throttled_at = -math.inf
         self._outmoded: Origins | None = None  # as a read that then failed had found, so that the next need not
+        self._in_vain: CopyStatus | None = None  # polls from there led to a read of it all, which has yet to get through
         self._was_cut_off = False
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
@@ -122,6 +123,8 @@ class HeadRequests:
         A busy log's origin moves about once a second, and an old offset gives bytes that are of no use. So a process
         that is behind first glances at the header.
         """
+        if held and self._in_vain and held.position == self._in_vain.position:
+            return None
         origins = held.origins if held else None
         has_moved = origins == self._outmoded or known.expects_move(
             origins, self._client.env.now() + self._client.distance_s
@@ -150,6 +153,7 @@ class HeadRequests:
             offset, is_glance = read.next_offset(), isinstance(reply, Fetched) and self._needs_glance(known)
             if offset and isinstance(reply, Fetched) and (found := await self._completed(read, reply, offset)):
                 return Answer(sent, reply.etag, found)
+        self._in_vain = held
         return None
 
     async def _poll(self, etag: str | None, offset: int, bound: int | None) -> tuple[Sent, Reply]:
@@ -197,8 +201,10 @@ class HeadRequests:
         reply = await self._client.short_read(HEAD_TIMEOUT_S, lambda s: get(unless_etag=etag, timeout_s=s))
         if isinstance(reply, Fetched):
             self._stored.append((reply.etag, reply.modified))
-        elif isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:
+        if isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:
             self._throttled_at = self._client.env.now()
+        elif not (isinstance(reply, Unknown) and reply.status == OUT_OF_RANGE):
+            self._in_vain = None
         is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
         if not (isinstance(reply, Unknown) or length or is_opening):
             self.note_reply(len(reply.body) if isinstance(reply, Fetched) else 0)

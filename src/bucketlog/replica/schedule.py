@@ -15,7 +15,7 @@ from typing import Final
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bucketlog.protocol.polling import fleets_slowdown, is_tight, machine_pace_s
+from bucketlog.protocol.polling import crowds_stretch, fleets_slowdown, is_tight, machine_pace_s
 from bucketlog.protocol.position import Position
 from bucketlog.replica.failures import GREATEST_SLOWDOWN, POLL_WEIGHT, Failures
 from bucketlog.replica.state import Known
@@ -33,6 +33,7 @@ _TROUBLED_S: Final = 5.0
 _BUSY_S: Final = 5.0  # after a combiner's last round
 # Where reads are scarce. See journal/a-fleet-at-the-read-limit.md.
 _SCARCE_RETRY_S, _RETRY_GROWTH = 0.08, 1.4  # up to the pace. Doubling would keep the unluckiest waiting for seconds
+_OVERLOADED_RETRY_S: Final = 0.4  # it shrinks, so that those who have waited for longer go first
 _SCARCE_LOOK_S: Final = 0.12, 0.36  # the least time from a poll to a look, and from one that failed
 _SCARCE_POLL_WEIGHT: Final = 0.05  # in the share that fail, since polls are few
 _COMBINERS_WORD_S: Final = 10.0  # for so long its share of refusals counts, and not the machine's own
@@ -212,8 +213,8 @@ class Schedule:
         pace_s = partial(machine_pace_s, self._pace_ms, facts.sharers, facts.distance_s, tuning)
         gap_s = self.interval_s(pace_s(0.0 if facts.is_mirrored else tuning.quickest_poll_s))
         if self._is_tight:
-            if stretch_s and facts.known.combining.crowd >= tuning.burst_crowd:
-                stretch_s += gap_s
+            if stretch_s:
+                stretch_s += gap_s * crowds_stretch(facts.known.combining.crowd, tuning)
         elif now < self._heat.until and not self._interval_s:
             gap_s /= tuning.hot_factor
         if self._is_busy(facts.known, now) and not (self._interval_s or facts.is_mirrored):
@@ -258,11 +259,15 @@ class Schedule:
         self._pace_ms, self._is_tight = facts.pace_ms, is_tight(facts.pace_ms)
 
     def _scarce_retry_at(self, facts: Facts, now: float) -> float:
-        """A machine gives way between answers, and not by going without one. Its processes share their tries."""
+        """A machine gives way between answers, not by going without one. Those that share news share their tries."""
         pace_s = self.interval_s(machine_pace_s(self._pace_ms, facts.sharers, facts.distance_s, self._tuning))
-        tried_at = max(self.sent_at, at if facts.rota and (at := facts.rota.polled_at) <= now else -math.inf)
-        grown_s = _SCARCE_RETRY_S * _RETRY_GROWTH ** min(30, max(self._failures, self.failures.in_a_row) - 1)
-        pause_s = min(grown_s, pace_s + self.failures.outage_s) * self._jitter
+        shared_at = facts.rota.polled_at if facts.rota and not (facts.lacks_news or facts.is_stuck) else math.inf
+        tried_at = max(self.sent_at, shared_at) if shared_at <= now else self.sent_at
+        in_a_row = min(30, max(self._failures, self.failures.in_a_row))
+        retry_s = _SCARCE_RETRY_S * _RETRY_GROWTH ** (in_a_row - 1)
+        if facts.known.slowdown(self._tuning) > 1:  # a quick try would take another's place, and not find a free one
+            retry_s = max(retry_s, _OVERLOADED_RETRY_S / math.sqrt(in_a_row))
+        pause_s = min(retry_s, pace_s + self.failures.outage_s) * self._jitter
         return max(tried_at + pause_s, facts.known.confirmed_at + pace_s)
 
     def _least_gap_s(self, facts: Facts) -> float:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from bucketlog.environment import Moment
 from bucketlog.protocol.frames import Frame
 from bucketlog.protocol.head import CombinerInfo, Head, HeadHeader, Origins
-from bucketlog.protocol.polling import fleets_slowdown, is_tight
+from bucketlog.protocol.polling import crowds_stretch, fleets_slowdown, is_tight
 from bucketlog.replica.mirror_trust import NEVER, MirrorTrust
 from bucketlog.tuning import Tuning
 
@@ -62,10 +62,13 @@ class Known(Struct, frozen=True, gc=False):
 
     def pace_s(self, tuning: Tuning) -> float:
         """The store's, for a machine with one share of the polls."""
-        pace_s, info = max(self.header.pace_ms / 1000 if self.header else 0, tuning.quickest_poll_s), self.combining
-        if self.is_tight:  # or a machine that gives way would take itself for late
-            pace_s *= fleets_slowdown(info.refused_percent / 100) + (info.crowd >= tuning.burst_crowd)
-        return pace_s
+        pace_s = max(self.header.pace_ms / 1000 if self.header else 0, tuning.quickest_poll_s)
+        return pace_s * self.slowdown(tuning)  # or a machine that gives way would take itself for late
+
+    def slowdown(self, tuning: Tuning) -> float:
+        """Of the whole fleet's pace. Above 1 while `head` says that the bucket is overloaded, or soon may be."""
+        info = self.combining
+        return fleets_slowdown(info.refused_percent / 100) + crowds_stretch(info.crowd, tuning) if self.is_tight else 1
 
     def seeing(self, header: HeadHeader, head: Head | None, etag: str, now: float) -> "Known":
         """Replies may pass one another, so an older head changes nothing."""

@@ -9,7 +9,6 @@ from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 from bucketlog.protocol.head import HeadHeader
-from bucketlog.protocol.polling import is_tight
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer.policy import timing
@@ -17,7 +16,7 @@ from bucketlog.writer.policy.vocabulary import Action, Ask, Facts, Peek, Waiting
 
 _PEEK_GAP_S: Final = 1.0
 _ASK_GAP_S: Final = 0.2
-_SCARCE_FACTOR: Final = 2.5  # where the fleet's polls take most of the bucket's reads
+_SCARCE_FIRST_ASK_S: Final = 3 * (timing.ROUND_S + timing.SPARE_S)  # so that most answers are there
 _LASTING_S: Final = 5.0  # one quick poll does not show that the link has room
 _POLL_REQUESTS: Final = 3  # if the origin has moved
 _LONGEST_LINK_S: Final = 0.25  # any more of a distance is the bucket's slowness
@@ -28,8 +27,19 @@ def is_fresh_for_post(asked_s_ago: float, trip_s: float) -> bool:
 
 
 def _ask_gap_s(facts: Facts, waited_s: float) -> float:
-    is_scarce = facts.known.header is not None and is_tight(facts.known.header.pace_ms)
-    return max(_ASK_GAP_S, waited_s / 5) * (_SCARCE_FACTOR if is_scarce else 1)
+    """Where reads are scarce it grows quickly, since a peak's writers do not yet know that they are many."""
+    return max(_ASK_GAP_S, waited_s / (2 if facts.known.is_tight else 5))
+
+
+def _first_ask_s(facts: Facts) -> float:
+    if facts.known.is_tight:
+        return timing.first_look_s(facts.known.combining, timing.SCARCE_PACING) + _SCARCE_FIRST_ASK_S
+    return timing.first_look_s(facts.known.combining) + 1.5 * timing.SPARE_S + _ASK_GAP_S
+
+
+def answer_s(facts: Facts) -> float:
+    """Until its second ask is answered. A post that was sent again any sooner would as a rule be a waste."""
+    return (first_s := _first_ask_s(facts)) + _ask_gap_s(facts, first_s) + timing.ROUND_S
 
 
 class _Question(NamedTuple):
@@ -68,8 +78,7 @@ class Lag:
 
     def note_post(self, writes: Sequence[WaitingWrite], facts: Facts, now: float) -> None:
         self._keep(set(facts.writes).difference(writes))
-        first_ask_s = timing.first_look_s(facts.known.combining) + 1.5 * timing.SPARE_S + _ask_gap_s(facts, 0)
-        self._questions.append(_Question(writes, now, now + first_ask_s))
+        self._questions.append(_Question(writes, now, now + _first_ask_s(facts)))
 
     def ahead(self, facts: Facts, now: float) -> Facts | None:
         """The facts as if the copy had kept up. None if it has, or nothing fresh is known of the log."""

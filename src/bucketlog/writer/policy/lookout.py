@@ -13,6 +13,7 @@ from bucketlog.replica.shortcuts import Looks
 from bucketlog.writer.policy.timing import FAR_S, KEEP_ALIVE_S, ROUND_S, SPARE_S, is_calm, round_gap_s
 
 _BUSY_CROWD: Final = 8  # so many have posted during the last two rounds that another will follow at once
+_FEW_PERCENT: Final = 5  # of the combiner's reads, that are refused
 _CROWDS_LOOKS_S: Final = 0.1, 0.05  # the first after the poll that showed the round, and the gap
 _THRIFTY_LOOKS_S: Final = ROUND_S + SPARE_S, ROUND_S  # so that the first mostly finds the next round
 
@@ -59,7 +60,8 @@ class Lookout:
         info, slowdown = known.combining, self._schedule.slowdown
         is_alone_in_crowd = not (is_calm(info.crowd) or self._shares_checks)
         is_quick = round_gap_s(info.crowd, self._replica.latest) < KEEP_ALIVE_S  # or its looks would cost more
-        is_scarce = (is_alone_in_crowd and is_quick) or known.is_tight or slowdown > 1
+        is_pressed = not is_calm(info.crowd) or info.refused_percent > _FEW_PERCENT or self._client.refusals.pause_s > 0
+        is_scarce = (is_alone_in_crowd and is_quick) or (known.is_tight and is_pressed) or slowdown > 1
         if not (is_scarce and info.combiner and info.crowd >= _BUSY_CROWD) or info.deputy == self._writer_id():
             return None
         first_s, gap_s = _THRIFTY_LOOKS_S if known.is_tight else _CROWDS_LOOKS_S

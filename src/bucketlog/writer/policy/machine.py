@@ -28,7 +28,7 @@ from bucketlog.replica.failures import outage_pause_s
 from bucketlog.replica.state import Known
 from bucketlog.tuning import Tuning
 from bucketlog.writer.policy import timing
-from bucketlog.writer.policy.lag import Lag, is_fresh_for_post
+from bucketlog.writer.policy.lag import Lag, answer_s, is_fresh_for_post
 from bucketlog.writer.policy.posting import Posting
 from bucketlog.writer.policy.term import Term, with_guest
 from bucketlog.writer.policy.timing import FAR_S, FRESH_FOR_POST_S, ROUND_S, is_calm
@@ -57,7 +57,7 @@ _LONGEST_DEAF_RUN_S: Final = 1.0  # then it gives way, for long enough that a wa
 _GIVING_WAY_S, _UNFIT_S = 2.0, 60.0
 _STALLED_FETCH_S, _FETCH_TRIPS = 0.5, 4
 _BRIEF_REST_S: Final = 0.3  # the longest after failures, while an outage is young
-_NARROW_LOOK_S: Final = 1.0
+_NARROW_LOOK_S, _SCARCE_NARROW_LOOK_S = 1.0, 2.0  # the second is beyond the pace, and keeps a header fresh for a post
 _LARGE_FLEETS_PATIENCE_S: Final = 8.0
 _THROTTLED_S: Final = 0.3
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
@@ -110,6 +110,12 @@ class Machine:
     def rank(self) -> float:
         """Its place in a crowd, from 0 to 1."""
         return self._posting.rank
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether the log's next round depends on it, or would if the combiner died."""
+        is_deputy = self._posting.is_deputy and self.state is not State.IDLE
+        return is_deputy or self.state in (State.COMBINING, State.YIELDING, State.GUEST)
 
     def is_staying(self, now: float) -> bool:
         """Whether it is fit to stand by for the role."""
@@ -250,7 +256,7 @@ class Machine:
         else:  # a look brings no verdict, and only shows whether the log goes on
             is_late = now - min(write.first_sent_at for write in facts.writes) > _NARROW_LOOK_S
             actions = [each for each in self._post_ahead(facts, now) if not isinstance(each, Look)]
-            actions[:0] = [Look(_NARROW_LOOK_S)] * is_late
+            actions[:0] = [Look(_SCARCE_NARROW_LOOK_S if facts.known.is_tight else _NARROW_LOOK_S)] * is_late
         # A far writer whose combiner is overdue is given no wait, since it would read for a claim.
         (until,) = cast(Wait, actions.pop()) if actions and isinstance(actions[-1], Wait) else Wait(now)
         return [*actions, *self.lag.asks(facts, now), Wait(min(until, self.lag.ask_at))]
@@ -339,6 +345,7 @@ class Machine:
         """It cannot claim the role, so it makes no read for that. If the log stands still, the copy catches up."""
         for write in self.lag.unasked(facts):
             write.forget_posts()
+        facts = facts._replace(answer_s=answer_s(facts))
         posts = [Send(post.writes, facts.known) for post in self._posting.send(facts, now) if isinstance(post, Send)]
         for post in posts:
             self.lag.note_post(post.writes, facts, now)

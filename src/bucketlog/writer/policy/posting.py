@@ -160,7 +160,7 @@ class Posting:
     def _schedule(self, facts: Facts) -> Callable[[WaitingWrite], float]:
         """Gives when each write is next due. There may be thousands, so what they share is worked out once."""
         info, round = facts.known.combining, facts.known.round
-        usual_s = timing.resend_s(info, facts.distance_s, facts.latency_s)
+        usual_s = max(timing.resend_s(info, facts.distance_s, facts.latency_s), facts.answer_s)
         late_s = _WAKES_A_ROUND * self._overload_s(facts) + facts.giving_way_s
         # While the log stands still, more posts would only crowd out the swap that they wait for.
         posts = self._unanswered_posts if self._unanswered[0] == round else 0

@@ -85,6 +85,7 @@ class Facts(NamedTuple):
     fetched_at: float = -math.inf  # when such a fetch last succeeded
     batch_bytes: float = math.inf  # of writes, for one post
     giving_way_s: float = 0.0  # the pause that the bucket's recent refusals call for
+    answer_s: float = 0.0  # from a post until it would know of its verdict, if that comes by an answer
 
     @property
     def serving_distance_s(self) -> float:
