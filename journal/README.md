@@ -50,6 +50,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [A fleet at the read limit](a-fleet-at-the-read-limit.md) | Why trouble no longer adds reads, and how often fleets of each size poll | Its pause of 2.5 s is [now graded](storms.md). |
 | [Storms](storms.md) | Who insists and who gives way when thousands start, leave or wake, and how jobs pass killed runners | |
 | [One pace for a fleet](one-pace-for-a-fleet.md) | Why the combiner sets a large fleet's slowdown, and where its reads and its bill go | |
+| [A large fleet's peak](a-large-fleets-peak.md) | How polls, answers and sections behave in a peak and after it, and when the combiner dies in one | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |
 | [Tuning the mirror](mirror-tuning.md) | Where its slowest commits spend their time, and the pace of a crowd that uses it | |
 | [Waiting for spares](waiting-for-spares.md) | When a write is saved, where that setting lives, and how a recovery meets late spares | Writers [no longer look later](posted-writes-on-minio.md). |

@@ -189,6 +189,8 @@ Add a new bug at the end of its mechanism's table.
 | [firth-07](firth-07-failing-reads-block-a-holder.md) | a holder's failing reads of old history block its catch-up | fixed |
 | [inlet-03](inlet-03-slow-gets-shrink-the-window.md) | slow answers to GETs keep a holder of a lease behind on a wide link | fixed |
 | [fifo-01](fifo-01-starting-listener-taken-for-dead.md) | a process that opens beside many others is not woken for seconds | fixed |
+| [crest-02](crest-02-retry-left-to-a-neighbour.md) | a process that is behind its neighbours leaves its retries to them | fixed |
+| [crest-03](crest-03-shrinking-sections-overload-the-bucket.md) | sections that shrink after a peak overload the bucket | fixed |
 
 ## Spares
 
@@ -369,6 +371,7 @@ Add a new bug at the end of its mechanism's table.
 | [walnut-02](walnut-02-gap-on-a-link-slower-than-the-log.md) | on a link slower than the log, a gap stalls a narrow checkout's reads for minutes | open |
 | [walnut-03](walnut-03-thin-rounds-during-a-restore.md) | a restore drops lost rounds that a neighbour showed during its downloads | fixed |
 | [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |
+| [crest-01](crest-01-laptops-post-twice.md) | in a large fleet, a narrow laptop posts every write twice | fixed |
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
 | [oath-01](oath-01-unlisted-needs-for-the-whole-log.md) | the manual leaves out four things that make a narrow checkout follow the whole log | fixed |
 

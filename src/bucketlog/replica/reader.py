@@ -61,7 +61,9 @@ class HeadRequests:
         self.count = 0
         self._throttled_at = -math.inf
         self._outmoded: Origins | None = None  # as a read that then failed had found, so that the next need not
-        self._in_vain: CopyStatus | None = None  # polls from there led to a read of it all, which has yet to get through
+        self._in_vain: CopyStatus | None = (
+            None  # polls from there led to a read of it all, which has yet to get through
+        )
         self._was_cut_off = False
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
