@@ -34,6 +34,13 @@ class Lookout:
         return bool(crowd) and is_calm(crowd) and self._schedule.slowdown == 1 and not known.is_tight
 
     @property
+    def _can_afford_checks(self) -> bool:
+        """Where reads are scarce: one for a whole machine, in a calm log, while the bucket refuses next to nothing."""
+        info = self._replica.known.combining
+        is_refusing = info.refused_percent > _FEW_PERCENT or self._client.refusals.pause_s > 0
+        return self._shares_checks and is_calm(info.crowd) and not is_refusing
+
+    @property
     def wants_anchor_first(self) -> bool:
         """That trades a far GET for a near one, which in a busy log would delay the next round too."""
         info, client = self._replica.known.combining, self._client
@@ -60,8 +67,7 @@ class Lookout:
         info, slowdown = known.combining, self._schedule.slowdown
         is_alone_in_crowd = not (is_calm(info.crowd) or self._shares_checks)
         is_quick = round_gap_s(info.crowd, self._replica.latest) < KEEP_ALIVE_S  # or its looks would cost more
-        is_pressed = not is_calm(info.crowd) or info.refused_percent > _FEW_PERCENT or self._client.refusals.pause_s > 0
-        is_scarce = (is_alone_in_crowd and is_quick) or (known.is_tight and is_pressed) or slowdown > 1
+        is_scarce = (is_alone_in_crowd and is_quick) or (known.is_tight and not self._can_afford_checks) or slowdown > 1
         if not (is_scarce and info.combiner and info.crowd >= _BUSY_CROWD) or info.deputy == self._writer_id():
             return None
         first_s, gap_s = _THRIFTY_LOOKS_S if known.is_tight else _CROWDS_LOOKS_S
