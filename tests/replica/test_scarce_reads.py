@@ -201,3 +201,15 @@ def refusing(whole, world, node):
         return await whole(requests, *arguments)
 
     return refused
+
+
+@virtual
+async def test_a_machine_that_knows_of_an_overload_tries_again_more_slowly():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        [node] = await busy_large_store(world, 1)
+        world.bucket.inject("slow_down", "GET", "inbox", probability=0.3)
+        await asyncio.sleep(10)
+        world.bucket.inject("slow_down", "GET", "head", client=node.name, count=3)
+        since, _ = await times_of(asyncio.sleep(5))
+        times = polls(world, node, since)
+        assert 0.8 < times[3] - times[0] < 1.1

@@ -1,0 +1,102 @@
+# A large fleet's peak
+
+## The problem
+
+In [the whole fleet](where-the-time-goes.md#what-binds-it-in-order), a peak's commits showed after 10.6 s at p99, and the bucket refused 62% of 14,500 reads a second. Channels had doubled the usual wait for a save, `head` was 2.1 MB,
+and the bucket was overloaded again long after the peak. Nobody had tried losing the combiner in a peak.
+
+Every figure here is modelled. *Virtual* ones are of 1% of the fleet, where one unlucky laptop counts a hundred times, so a peak's p99 varies by a second between like runs. We tagged each read of `head` with its caller and its cause.
+The *queue* is a model of 5,000 machines and a token bucket, with no product code. The one real run on 1% gave the sizes of `head`. A real pair at 2% was abandoned, since the host's load was over 300.
+
+## Together
+
+`python -m bucketlog_lab.virtual_peaks 0.01 SEED [lose]`, with seeds 1 to 3. A p99 is the worst site's, in seconds.
+
+| | Before | After |
+|---|---|---|
+| Visible p99, the peak's commits | 4.1, 3.9, 3.9 | 4.0, 3.4, 3.7 |
+| Reads refused in the peak, % | 38, 13, 16 | **52**, 1, **40** |
+| In the next 4 s: p99; refused | 4.0, 3.5, 3.7; 13, 5, 13 | 3.8, 2.7, 3.6; **29, 25, 22** |
+| 40 to 90 s after: p99; refused | 3.2, 2.0, 2.0; 11, 0, 0 | 2.0, 2.0, 2.0; 0, 0, 0 |
+| `head` then, MB; rounds a second | 2.5; 6.0 | 1.5; 6.6 |
+| **The combiner and a third of the throw-away machines die:** the peak's p99 | 4.9, 4.3, 4.3 | 4.0, 3.1, 3.6 |
+| In the next 4 s | 3.7, 3.3, 3.4 | 3.4, 2.4, 3.2 |
+| From then on | 2.0 | 2.0 to 2.1 |
+
+So commits show within 3 s again about 4 s after a peak, whether or not the combiner dies. **The peak gains little, and pays for it in refusals.** The model never showed the whole fleet's 10.6 s, of which
+[scale-01](bugs/scale-01-a-hundred-answers-a-round.md) and a combiner short of cores were part.
+
+When 5,600 runners begin at once (`virtual_storms 0.02`, seeds 0 and 1), others' p99 went from 6.2 and 8.3 s to 4.6 and 4.3. With 600 cold starts it went from 3.1 and 3.3 to 3.4 and 2.4.
+
+## Hearing a verdict
+
+These are virtual, in calm, with seed 0. The second figure of each pair is with uploads at 14 MB/s, which slows a round as the whole fleet's tunnels did.
+
+| | Saved p50 before, s | After | Requests for a write |
+|---|---|---|---|
+| Office | 1.31, 1.32 | 0.58, 0.58 | Posts fell from 2.0 to 1.1, and stored answers by half |
+| Far | 0.92, 0.92 | 0.74, 0.74 | The same, and up to 0.3 more asks |
+| A runner | 0.40, 0.53 | 0.33, 0.41 | About one more read |
+
+- **A laptop** [posted every write twice](bugs/crest-01-laptops-post-twice.md). It now asks after 0.5 s, and each ask is half as late again as the last. By arithmetic, the posts and answers that this spares cost about $800 a month.
+  A steady gap of 0.2 s would be quicker in calm. But a peak's writers last saw a calm log, so 1,400 of them would ask five times a second.
+- A waiting laptop looked at its section every second, only to learn that the log goes on. Its own polls now do for that.
+- **A runner** waited for the next round to prove its own. It now reads the spare and the anchor, once for its machine, unless there is a crowd or reads are being refused. A machine with one checkout still waits.
+- *No gain:* waiting twice as long before a runner posts again. It sent 1.04 posts for a write, and then 1.00.
+
+## Polls in a peak
+
+A crowd of 150 doubled the gap between polls, which alone makes a p99 of 3.7 s. The gap now grows with the crowd, and doubles at 1,000.
+
+*Wrong guess:* that runners which triple their polls had a fault. With 62% refused, a poll takes 2.6 tries. A refusal uses none of a token bucket, so pausing longer serves nobody sooner on average. It only changes who waits, and how often the combiner is refused.
+
+Cells are the queue's visible p99 for a peak's commits, and its reads a second, as means of three seeds. The first column has one.
+
+| | Room to spare | A slow combiner, and little saved up | Overloaded even in calm |
+|---|---|---|---|
+| As it was | 3.75; 7,400 | 4.95; 12,000 | 5.5; 16,700 |
+| The asks, and a gap that doubles at 1,000 | 3.11; 7,600 | 5.1; 12,900 | 5.3; 16,900 |
+| The same at 1,500 | 2.77; 7,800 | 5.2; 13,000 | 5.3; 16,900 |
+| **At 1,000, with slower retries once `head` tells of a crowd or of refusals** | 3.11; 7,600 | 5.1; 12,900 | 4.9; 15,500 |
+| At 1,500, with slower retries after any refusal | 2.77; 7,800 | 5.0; 10,800 | 4.8; 14,100 |
+
+A slower retry comes after 0.4 s, and then sooner, so that those who have waited for longer go first. The last row is the best in a peak, but it costs a machine that was merely unlucky a second, where three tries now take 0.4 s.
+**So the first poll into a peak still retries quickly,** since its machine has not yet heard of the peak.
+
+A deputy now insists, as its combiner does. It had given way like any writer, so in two virtual runs the log stood still for up to 1.7 s after the combiner's death. With that change and those to `head` below, the cloud's p99 went from 3.8 and 2.7 s to 2.5 and 1.7.
+
+A process that was behind its neighbours [hardly retried at all](bugs/crest-02-retry-left-to-a-neighbour.md).
+
+## A laptop's requests
+
+A laptop's first poll into a peak always takes two requests, since its guess is short. These changes came earlier, and were not measured by themselves.
+
+| Change | Why |
+|---|---|
+| A section that must move takes room for 2.5 s of the present rate (62f8788d). | Its room grew by half at each move, so a peak moved it about five times, and each move cost its laptops a request. A test's peak now moves one under 1.5 times on average. |
+| A laptop in several teams asks again for the refused section alone (69a8bd89). | All of its reads had to get through at once. With half refused, three sections take 24 requests that way, and 6 this way, by arithmetic. |
+
+A refusal between the two requests often makes the second short too. A larger guess would save about 6% of a peak's reads, by our count of two traces, and fill the far link for longer. It was not built.
+
+## The size of `head`
+
+*Wrong guess:* that sections keep too many rounds. In the real run they needed 0.26 MB in calm, and took 0.93 with their spare room and gaps. The rounds took 0.2 to 0.7. **A peak raised the sections to 2.3 MB, and they stayed so for a minute.**
+The whole fleet had a storm or a peak every minute.
+
+A room of four times its need now shrinks after 15 s. By itself that made things far worse: runners' p99 was 18 s and 5.6 s in the spell in which they shrank. It had brought forward [an overload](bugs/crest-03-shrinking-sections-overload-the-bucket.md)
+that had always come a minute after a peak. With that fixed, the same two seeds gave 1.7 and 1.8 s, and nothing was refused. It may be what the whole fleet met late in its run, a minute after its 600 starts, but that was not traced.
+
+Where reads are scarce, a crowd's rounds also stay in `head` for as long as any others, and each move of the origin is announced. They had stayed for 3 s, which is less than a follower's gap in a crowd.
+
+Storing sections beside `head` was not tried. It needs a second PUT for each round, and a way to order the two. Packing them tightly would save about 0.3 MB, or 4 ms of a swap at 80 MB/s.
+
+## What it costs smaller fleets
+
+Nothing that we can see. All of this applies only at a pace of 1.25 s or slower, but for three things: sections shrink sooner, a refused read of all of `head` is repeated alone, and a writer that awaits an answer posts again later.
+The transcripts of writers and pollers are unchanged. The reference fleet's benchmarks were not run again for this.
+
+## Still missed
+
+- In calm the p99 is 2.0 s in the office, which is the pace and one commit. A larger budget would leave a peak less room.
+- Most of the bill's miss is transfer, which nothing here lowers.
+- In a peak each runner's machine downloads the sections' growth, about 1.4 MB. Beside the bucket that is cheaper than two more requests.
