@@ -71,8 +71,9 @@ class PeakedFleet(VirtualFleet):
         sizes = [size for at, size in self.heads if begins <= at < ends]
         visible = ", ".join(f"{site} {seconds:.2f}" for site, seconds in p99_s.items())
         return (
-            f"{per_s.total():.0f} reads a second, {refused_share:.0%} refused; {len(sizes) / (ends - begins):.1f} rounds "
-            f"a second, of {fmean(sizes or [math.nan]) / 1e6:.1f} MB; visible p99: {visible}"
+            f"{per_s.total():.0f} reads a second, {refused_share:.0%} refused; "
+            f"{len(sizes) / (ends - begins):.1f} rounds a second, "
+            f"of {fmean(sizes or [math.nan]) / 1e6:.1f} MB; visible p99: {visible}"
         )
 
 
