@@ -240,9 +240,12 @@ def test_the_recipe_for_code_that_is_not_trusted(db, url, monkeypatch, key, stat
 def test_the_recipe_for_a_lost_region(db, url, store, monkeypatch):
     section = section_of("docs/recovery.md", "A lost region")
     section = section.replace(REAL_URL, url).replace("s3://my-standby", f"{url}-standby")
-    failing_over, retiring = scripts_in(section)
+    failing_over, retiring, rehearsing = scripts_in(section)
     db.put("backed up", 1)
     run_shell(re.search(r"`(bucketlog backup .*?)`", section)[1])
+    assert "REHEARSAL" in run_shell(rehearsing)  # which must leave the way clear for the real one
+    mistaken = rehearsing.replace("-C drill-1", "-C other").replace("--rehearsal --yes", "--failover --yes || true")
+    assert "If it was a rehearsal" in run_shell(mistaken)
     db.put("stranded", 2)
     monkeypatch.setenv("BUCKETLOG_TIMEOUT", "3")
     store.set_faults([Fault("outage", prefix=f"{url.split('/', 3)[3]}/")])

@@ -96,3 +96,21 @@ async def test_a_schedule_with_no_runner_is_listed():
         await admin.run(admin.db.apply(Starts().definition(schedule="* * * * *")))
         await asyncio.sleep(200)
         assert list(await problems(admin)) == [("overdue schedule", "job")]
+
+
+@either_checkout
+@virtual
+async def test_a_job_that_no_runner_serves_is_listed_long_before_one_whose_runner_is_busy(on_demand):
+    with World() as world:
+        starts, admin = Starts(), await world.start("admin", follow=False)
+        await apply_and_start(world, "runner", starts.definition())
+        await admin.run(admin.db.jobs.submit("job", "long", {"seconds": 1e6}))
+        await until(lambda: starts)
+        await admin.run(admin.db.commit(submit=[{"name": "job"}] * 100))
+        await asyncio.sleep(70)
+        assert await problems(admin) == {}
+        await admin.run(admin.db.jobs.submit("job", queue="gpu"))
+        assert await problems(admin) == {}  # an autoscaler may be starting one
+        await asyncio.sleep(70)
+        [unserved] = (await problems(await viewer_of(world, admin, on_demand))).values()
+        assert "serves the queue 'gpu'" in unserved.message and "`bucketlog work --queue gpu`" in unserved.advice

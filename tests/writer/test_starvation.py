@@ -83,6 +83,7 @@ def test_near_writers_are_hardly_slowed_when_far_ones_join(near_writers, seeds, 
     """Eight make few writes, so one seed's ratio is 1.1 with a standard deviation of 0.05."""
     before, after = zip(*(waits_around_far_writers_joining(near_writers, seed) for seed in range(seeds)), strict=True)
     assert median([*itertools.chain(*after)]) < most * median([*itertools.chain(*before)])
+    assert all(median(late) < 1.4 * median(early) for early, late in zip(before, after, strict=True))  # none may hide
 
 
 @virtual

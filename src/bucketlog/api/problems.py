@@ -199,18 +199,21 @@ class _JobProblems:
         for (queue, name), ready in sorted(self._ready.items(), key=lambda item: -len(item[1])):
             oldest = first_jobs.get(keys.waiting_id(self._oldest[queue, name][1]))
             wait_s = self._now - oldest.stored.waiting_since if oldest else 0
-            if len(ready) >= _MANY_JOBS or (wait_s >= _LONG_WAIT_S and queue not in self._paused):
+            is_late = wait_s >= OVERDUE_S and queue not in self._paused
+            is_unserved = is_late and not self._survey.is_served((name, queue, None))
+            if len(ready) >= _MANY_JOBS or is_unserved or (is_late and wait_s >= _LONG_WAIT_S):
                 message = f"The queue {queue!r} has {counted(len(ready), f'{name!r} job')} ready to start."
                 message += self._owner(ready)
                 if oldest:
                     reason = self._survey.explained(oldest.show(self._now)).reason
                     message += f" The oldest has waited for {duration(wait_s)}. {reason or ''}".rstrip()
-                yield Problem(
-                    "backlog",
-                    name,
-                    message,
-                    f"Add runners, or see `bucketlog job cancel --name {quote(name)} --state pending --dry-run`.",
+                remedy = (
+                    f"Run `bucketlog work --queue {quote(queue)}` where {name!r} is defined"
+                    if is_unserved
+                    else "Add runners"
                 )
+                cancel = f"bucketlog job cancel --name {quote(name)} --state pending --dry-run"
+                yield Problem("backlog", name, message, f"{remedy}, or see `{cancel}`.")
 
     def _owner(self, waiting: list[bytes]) -> str:
         """A sentence on who submitted most of those jobs, if anyone did."""

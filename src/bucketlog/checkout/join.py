@@ -146,7 +146,7 @@ async def _join(
                 await checkout.while_progressing(checkout._log.fetcher.hold(keep))
                 position = checkout.position
             if checkout.is_whole and keep is not None:
-                logger.warning("This checkout holds every record, and goes on doing so. Use an empty folder.")
+                logger.warning("This checkout goes on holding every record. To join on demand, use an empty folder.")
                 joined = replace(joined, keep=None)
             async with client.bucket.traits.confirming(client.request_timeout_s):
                 is_granted = await checkout._access.is_granted_soon()

@@ -309,7 +309,7 @@ class RecoverySurvey:
             + f" The store goes on from the records at commit {held.commit}"
             + (f", with {salvaged:,} commits that this checkout lacked and the bucket still held" if salvaged else "")
             + ". Writes that were saved after that are missing, so use the checkout that is furthest ahead."
-            + " If one of them set a mirror, no erasure will reach that, so empty it yourself."
+            + " If such a write set a mirror, no erasure will reach that, so empty it yourself."
             + f" History starts again, and is kept for {spell_span(self.history_s())}."
             + f" Every lease ends, and none is granted for {self._checkout.env.tuning.max_ttl_s:g} s."
             + "".join(

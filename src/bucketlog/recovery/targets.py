@@ -34,8 +34,8 @@ async def require_unused(to: BucketClient, target: Place, store_id: bytes) -> No
         return await require_no_strangers(to)
     if target.is_live:
         raise Conflict(
-            f"{target.url} already takes this store's writes, so nothing was changed. If it is healthy, join it. "
-            "If it was rolled back, recover at an empty prefix."
+            f"{target.url} already takes this store's writes, so nothing was changed. "
+            "If it was a rehearsal or was rolled back, recover at an empty prefix. If it is the real store, join it."
         )
     if found.forward:
         raise occupied(to.bucket, f"the forwarding address to {found.forward.url}")

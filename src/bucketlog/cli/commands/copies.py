@@ -33,7 +33,7 @@ async def backup(session: Session) -> None:
             )
         session.console.done(
             made,
-            f"{made.url} holds commits {made.oldest_commit} to {made.commit}; "
+            f"{made.url} holds commits {made.oldest_commit} to {made.commit}. Apart from `head`, "
             f"{text.counted(made.objects, 'object')} ({text.size(made.bytes)}) had to be sent.",
         )
 
@@ -125,7 +125,7 @@ async def endpoints(session: Session) -> None:
     Option("--discard", "go on though the bucket holds commits that cannot be kept"),
     Option("--set-aside", "start from the bucket's later snapshot, and keep this checkout's records in a folder"),
     Option("--without NAME", "go on though this object, former place or endpoint does not answer", action="append"),
-    Option("--output-from URL", "with --to, also take jobs' shared output from this backup on that server"),
+    Option("--output-from URL", "with --to, also take files and jobs' output from this backup on that server"),
     Option("--sse KIND", "with --to, the encryption, if the settings disagree: none, AES256 or aws:kms"),
     Option("--sse-kms-key-id ID", "with aws:kms, the key's ARN"),
     DRY_RUN,

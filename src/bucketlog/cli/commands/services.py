@@ -15,7 +15,7 @@ from bucketlog.cli import logs
 from bucketlog.cli.options import CONFIG, TTL, Option, address, positive_seconds, takes, whole_number
 from bucketlog.cli.session import LAST_READ, Session
 from bucketlog.errors import Diverged, NotRestored
-from bucketlog.jobs.model import Outcome, WorkControl, WorkEvent
+from bucketlog.jobs.model import DEFAULT_QUEUE, Outcome, WorkControl, WorkEvent
 from bucketlog.operating_system import share_memory_among_threads
 
 _LOOK_S = 1.0
@@ -97,7 +97,7 @@ async def work(session: Session) -> int:
         checkout = checkout_of(db)
         with _monitored(session, checkout, events):
             place = {"url": checkout.url, "workspace": str(checkout.folder.parent)}
-            logs.event("working", **place, concurrency=args.concurrency, queues=args.queue)
+            logs.event("working", **place, concurrency=args.concurrency, queues=args.queue or [DEFAULT_QUEUE])
             report = await db.work(
                 concurrency=args.concurrency,
                 ttl=args.ttl,

@@ -75,6 +75,10 @@ class Survey:
         return {keys.runner_of(slot).decode(): ledger.decode(hash, str) for slot, hash, _ in self._under(keys.IDLE)}
 
     @cached_property
+    def _present(self) -> list[Capabilities]:
+        return [self.capabilities[hash] for hash in set(self.runners.values()) if hash in self.capabilities]
+
+    @cached_property
     def _tracks(self) -> TrackRecords:
         return TrackRecords.of(self._view)
 
@@ -93,6 +97,10 @@ class Survey:
         if name not in self._routes:
             self._routes[name] = routes.queue_of(self._view, name, self.capabilities.values())
         return self._routes[name]
+
+    def is_served(self, lane: Lane) -> bool:
+        """Whether a runner that is up could do its jobs, however busy that is."""
+        return any(each.can_do(lane) for each in self._present)
 
     def held(self) -> Iterator[JobEntry]:
         """The pending jobs that runners cannot see. A hold may have outlived its job."""
@@ -187,10 +195,9 @@ class Survey:
             return f"The queue {queue!r} is paused."
         if is_recovering(self._view):
             return f"The store was recovered, so a runner must first wait {MAX_TTL_S:g} s for earlier leases to end."
-        present = [self.capabilities[hash] for hash in set(self.runners.values()) if hash in self.capabilities]
-        if any(each.can_do(lane) for each in present):
+        if self.is_served(lane):
             return "It waits for a free runner."
-        if any(lane[0] in each.jobs for each in present):
+        if any(lane[0] in each.jobs for each in self._present):
             return f"No runner that defines {lane[0]!r} serves the queue {queue!r}."
         up = set(map(keys.machine_of, self.runners))
         if aside := next((it for it in self.asides() if it.machine in up and it.job in (None, lane[0])), None):
