@@ -126,6 +126,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Chaos runs](chaos.md) | What real processes add | |
 | [The check from outside](promise-check.md) | What the manual alone promises | Decimals are now exact, repeated JSON fields are refused, and a transaction's timeout covers its wait for a turn. |
 | [The check of 0.5.0](promise-check-0.5.0.md) | Narrow checkouts, rules, files and pipelines, judged from outside under faults | |
+| [A newcomer's check](a-newcomer.md) | Where the manual and the page misled someone who had read nothing else | |
 | [Loosened tests](loosened-tests.md) | Which changes to failing tests were justified | |
 | [Leads](leads.md) | What became of the bugs that were only suspected | |
 | [Mutation](mutation.md) | Which guards no test holds | The two state machines themselves are not mutated. |

@@ -285,3 +285,26 @@ A tester, a model, checked these.
 | A fenced write first waits for another to be the combiner; sections are read after 13 s, not 9 | Yes, by reading. The assertions stand. |
 | `doctor`'s suggestion, the typed tables' comparison, and the caps on modules | Yes, by reading. Each asks for more. |
 | In the test of a paused carrier, the secret's writer first waits for another to be the combiner | Yes, by reading. It still needs a carrier to be paused with the secret, and now fails where it hung. |
+
+## Synopses, six seeds and benchmarks
+
+A model that wrote none of these changes checked them.
+
+| Change | As strict? |
+|---|---|
+| Flags are compared with a command's synopsis, not its table | For flags, yes. It failed for each of six plants: a flag dropped from a first or a later line, added, moved to a neighbour or without its short form, and a synopsis dropped. A command no longer needs a heading of its own. |
+| Near writers beside far ones, with six seeds pooled at 1.15 | Stricter for a lasting slowdown, as below. It was looser for one seed: with seed 0's later waits doubled, the pool gave 1.147 and passed. Each seed must now also stay under 1.4. |
+| Six tests moved to `tests/benchmarks` | Their assertions are the same, and none injects a fault, though two model a host that is short of cores. But they run only before a release, and three also bound the longest wait. |
+
+The planted slowdown lengthened the near writers' link as the far ones joined. These are seeds 0 to 17, in virtual time:
+
+| Added to the link | Ratio over all seeds | Single seeds that fail at 1.2 | Pools of six that fail at 1.15 |
+|---|---|---|---|
+| Nothing | 1.085 | 1 of 18, which is seed 0 | 0 of 3 |
+| 2 ms | 1.13 | 1 | 1 |
+| 4 ms | 1.16 | 6 | 2 |
+| 6 ms | 1.20 | 9 | 3 |
+| 9 ms | 1.25 | 16 | 3 |
+| 20 ms | 1.49 | 18 | 3 |
+
+Seed 0's 1.24 looks like chance. Sleeping the same two minutes in steps of 0.25 s gave 1.11, with one near combiner throughout.

@@ -1109,6 +1109,7 @@ Add a new bug at the end of its mechanism's table.
 | [brook-02](brook-02-another-store-at-the-old-place.md) | two recoveries both succeed if another store has taken the old place | fixed |
 | [review-02](review-02-named-backup-of-a-live-store.md) | `recover --output-from` starts a second store beside the one that its backup names | fixed |
 | [chase-01](chase-01-recovery-chases-a-live-store.md) | a recovery never ended if a move opened its place meanwhile | fixed |
+| [fresh-02](fresh-02-a-rehearsal-takes-the-failovers-prefix.md) | a rehearsal, as the manual gave it, takes the real failover's prefix | fixed |
 
 ## Recovery: which commits are kept
 
@@ -1392,6 +1393,7 @@ Add a new bug at the end of its mechanism's table.
 | [wick-01](wick-01-circular-value-blocks-node.md) | a circular value blocked the Node client | fixed |
 | [ivy-02](ivy-02-piped-key-loses-its-mark.md) | a piped key lost its leading byte-order mark | fixed |
 | [aspen-05](aspen-05-served-read-between-two-writes.md) | a read between two writes of its key holds up a whole `serve` connection | open |
+| [fresh-01](fresh-01-a-queue-that-nobody-serves.md) | nothing tells of a queue that no runner serves | fixed |
 
 ## The tests and the lab
 
