@@ -312,10 +312,10 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(
     import contextvars, time
     from bucketlog.leases.holding import held_lease
     from bucketlog.leases.fencing import releases
-    commit, releases._LONGEST_WAIT_S = holder._commit_past_rewinds, 120 if {outcome == "saved"} else 3
+    commit, releases._LONGEST_WAIT_S = held_lease._commit_past_rewinds, 120 if {outcome == "saved"} else 3
 
     async def commit_and_block(checkout, request, *args):
-        holder._commit_past_rewinds = commit
+        held_lease._commit_past_rewinds = commit
         # From another context the same changes are not the holder's, as in a takeover.
         context = None if {is_sent} else contextvars.Context()
         await asyncio.sleep({later_s})
@@ -327,7 +327,7 @@ def test_a_write_that_has_blocked_a_release_past_the_deadline_goes_by_the_log(
         return decision
 
     def work(job=None):
-        holder._commit_past_rewinds = commit_and_block
+        held_lease._commit_past_rewinds = commit_and_block
 
     async def main():
         async with bucketlog.aio.open() as inner:

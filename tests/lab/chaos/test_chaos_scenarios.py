@@ -81,8 +81,7 @@ def test_pause(runs):
 
 def test_a_planted_bug_fails_a_run(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(
-        "from lab.planted.plants import PLANTS\n"
-        "PLANTS['a_failed_restore_is_read_as_an_empty_store'].planted().start()\n"
+        "from support.plants import PLANTS\nPLANTS['a_failed_restore_is_read_as_an_empty_store'].planted().start()\n"
     )
     path = os.pathsep.join([str(tmp_path), str(Path(__file__).parents[2])])
     status, text = chaos("herd", "--checkouts=8", "--seconds=1", "--out", tmp_path / "out", PYTHONPATH=path)
