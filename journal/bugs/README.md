@@ -279,6 +279,7 @@ Add a new bug at the end of its mechanism's table.
 | [twin-02](twin-02-post-on-its-way-hides-a-lost-write.md) | a post that was on its way hides that the bucket has lost a neighbour's write | fixed |
 | [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | fixed |
 | [latch-01](latch-01-own-round-passed-by-a-neighbour.md) | a write is called saved after a neighbour has passed its round in another history | fixed |
+| [hasp-01](hasp-01-later-write-hides-an-owed-round.md) | a narrow checkout's next write hides a lost one that thin rounds have passed | fixed |
 
 ## The local copy, its folder and the machine's cache
 

@@ -11,6 +11,7 @@ from bucketlog import Conflict, Diverged, OutcomeUnknown, Unavailable
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog.protocol.polling import Polling
+from bucketlog.writer.inbox.answers import AnswerFetcher
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 
 
@@ -388,3 +389,42 @@ async def test_rounds_that_a_neighbour_shows_while_a_restore_passes_them_are_che
         await asyncio.sleep(5)
         with pytest.raises(Diverged):
             await node.run(node.db.get(f"{OWN}lost"))
+
+
+@virtual
+async def test_a_later_write_does_not_hide_a_lost_one_that_was_answered_just_as_thin_rounds_passed_it(monkeypatch):
+    async with busy_store(section_keep_s=20) as store:
+        node, bucket = await store.laptop(max_staleness=None, timeout=20), store.bucket
+        other = await store.second_process(node, max_staleness=None, timeout=20)
+        for each in node, other:
+            await each.run(each.db.sync())
+        polls = [bucket.inject("missing", "GET", names.HEAD, client=each.name) for each in (node, other)]
+        backup, twins = dict(bucket.objects), [each.machine.clone(f"{each.name}2") for each in store.writers]
+        local, take, in_hand = checkout_of(other.db)._local, AnswerFetcher._take, []
+        monkeypatch.setattr(AnswerFetcher, "_take", lambda *args: in_hand.append(args))
+        lost = node.spawn(node.db.put(f"{OWN}lost", 1))
+        await until_async(lambda: in_hand, 5, 0.01)
+        node.pause(), other.pause()
+        for each in store.writers:
+            each.crash()
+        bucket.objects = backup
+        store.writers = [await store.world.start(each.name) for each in twins]
+        store.start_writing()
+        await asyncio.sleep(1.5)
+        other.resume()
+        later = other.spawn(other.db.put(f"{OWN}next", 1))
+        await until_async(lambda: in_hand[-1][0] is not in_hand[0][0], 5, 0.01)
+
+        def append_thin(*args):
+            take(*in_hand[0])
+            is_done = type(local).append_thin(local, *args)
+            take(*in_hand[-1])
+            return is_done
+
+        local.append_thin = append_thin
+        bucket.heal(polls[1])
+        await asyncio.wait([later])
+        bucket.heal(), node.resume()
+        await lost
+        with pytest.raises(Diverged, match="has lost a write"):
+            await other.run(other.db.get(f"{OWN}lost"))

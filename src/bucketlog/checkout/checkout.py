@@ -592,7 +592,7 @@ class Checkout:
     def _noted(self, saved: Decision) -> Decision:
         """A write is called saved only once none of the checkout's processes can read past it."""
         chains = (frame.chain for frame in reversed(self._replica.latest) if frame.round == saved.round)
-        self._local.owed.add(saved.round, next(chains, b""))
+        self._local.owed.add(saved.round, next(chains, b""), must_stay=self._local.contradicts)
         if self._local.owed.is_unnoted and self._may_be_read_before(saved.round):
             raise in_doubt(saved.id, unusable(self._local.owed.folder, "it takes no change"))
         if (now := self.env.now()) >= self._write_stamped_at + self._stamp_gap_s:  # the process may end at once

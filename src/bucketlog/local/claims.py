@@ -9,6 +9,8 @@ They lie in three files, which any process may change, and may be stopped at any
 2. Whoever claims an owed round notes it first, and relies on that only if nobody has set out to pass it.
 3. Thin rounds show as soon as they are stored, so their writer looks first. Setting out adds an entry to their file,
    which makes the append of anyone who looked too early fail.
+4. Thin rounds may pass an owed round that is noted just then. So no later round takes the place of one that they
+   contradict.
 
 So of a move and a claim that race, at least one sees the other. Nobody waits, and owing a round takes no room.
 """

@@ -12,7 +12,7 @@ from weakref import WeakSet
 from msgspec.structs import replace
 
 from bucketlog.environment import Environment
-from bucketlog.errors import Corrupt, DiskError, Diverged, Unavailable
+from bucketlog.errors import Corrupt, DiskError, Diverged, NotRestored, Unavailable
 from bucketlog.local.claims import Claim, Claims
 from bucketlog.local.compaction import Compactor, tail_fullness
 from bucketlog.local.disk import damaged, entries
@@ -209,6 +209,13 @@ class LocalCopy:
             self.owed.add(round, chain)
         is_noted = self.owed.highest()[:2] == (round, chain[:CHAIN_BYTES].hex())
         return is_noted and not self.claims.may_be_passed(round, chain)
+
+    def contradicts(self, owed: Owed) -> bool:
+        """Whether thin rounds have passed it in another history. Their writer may have looked before it was noted."""
+        with suppress(Corrupt, Diverged, NotRestored):  # such a copy answers no read
+            if self.has_thin and (view := self.shown_view()):
+                return owed.round <= view.position.round and not view.has_round(owed)
+        return False
 
     def thin_after(self, round: int, chain: bytes) -> "Stretch | None":
         return self.files.thin_after(self.files.state(), round, chain)

@@ -1,7 +1,7 @@
 """The newest round that a process of a checkout has saved. No process there may answer from a copy that lacks it."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -42,11 +42,11 @@ class NotedRound:
                 seen = self._look()
         return seen
 
-    def raise_to(self, round: int, chain: bytes) -> Owed:
-        """Gives what is noted then, which is another's if that was no lower."""
+    def raise_to(self, round: int, chain: bytes, must_stay: Callable[[Owed], bool] | None = None) -> Owed:
+        """Gives what is noted then, which is another's if that was no lower, or `must_stay`."""
         new = self._named(round, chain)
         old = self._seen if self._seen.path and self._seen.round < round else self.on_disk()
-        while old.round < round:
+        while old.round < round and not (must_stay and must_stay(old)):
             old = new if old.path and self._replace(old, new) else self._file()
         return old
 
@@ -108,15 +108,16 @@ class OwedRound(NotedRound):
             if not (self._seen.path and os.access(self._seen.path, os.F_OK)):
                 self._file()
 
-    def add(self, round: int, chain: bytes = b"") -> None:
+    def add(self, round: int, chain: bytes = b"", must_stay: Callable[[Owed], bool] | None = None) -> None:
         if round <= self._own.round and not self.is_unnoted:
             return
-        new = self._own = max(self._own, self._named(round, chain))
+        new = max(self._own, self._named(round, chain))
         try:
-            self.raise_to(new.round, bytes.fromhex(new.chain))
+            if self.raise_to(new.round, bytes.fromhex(new.chain), must_stay).round >= new.round:
+                self._own = new
             self.is_unnoted = False
         except (OSError, DiskError):
-            self.is_unnoted = True
+            self._own, self.is_unnoted = new, True
 
     def succeed(self, old: Owed, round: int, marks: Mapping[int, bytes]) -> bool:
         """Like `add`, but False if another process has replaced `old`. The marks are of rounds in its log."""
