@@ -440,6 +440,7 @@ Add a new bug at the end of its mechanism's table.
 | [nutmeg-07](nutmeg-07-refused-key-gets-wrong-advice.md) | an unencrypted backup whose server lacks the store's key fails with the wrong advice | open |
 | [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | fixed |
 | [leak-24](leak-24-backup-keeps-an-old-kms-key.md) | a backup keeps its objects under the store's old KMS key | fixed |
+| [blame-03](blame-03-slow-keys-make-an-alias-a-copy.md) | a slow look-up of keys makes a second name for the server look like a copy | fixed |
 
 ## Requests, slow links and servers' quirks
 

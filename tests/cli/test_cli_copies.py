@@ -1,5 +1,8 @@
 """`backup`, `move` and `recover --to`, against real servers."""
 
+import json
+import os
+
 import pytest
 
 import bucketlog
@@ -124,6 +127,18 @@ def test_doctor_knows_a_name_that_the_checkout_has_shown_to_be_an_alias(cli, sto
     cli("put", "k", "1", env=there)
     [finding] = [each for each in cli.json("doctor", env=there)["findings"] if each["check"] == "home"]
     assert finding["severity"] == "ok"
+
+
+def test_a_slow_look_up_of_keys_does_not_make_an_alias_a_copy(cli, store, tmp_path, monkeypatch):
+    id, secret = os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    (tmp_path / "keys").write_text(json.dumps({"Version": 1, "AccessKeyId": id, "SecretAccessKey": secret}))
+    login = f"cd {tmp_path}; mkdir first || sleep 25; cat keys"  # over a third of the timeout, for the listed endpoint
+    (tmp_path / "config").write_text(f"[default]\ncredential_process = sh -c '{login}'\n")
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.delenv("AWS_SECRET_ACCESS_KEY")
+    name = store.endpoint.replace("127.0.0.1", "localhost")
+    there = {"AWS_ENDPOINT_URL": name, "AWS_ENDPOINT_URL_S3": name, "AWS_CONFIG_FILE": str(tmp_path / "config")}
+    cli("--timeout", "60", "put", "k", "1", env=there)
 
 
 def test_an_unattended_backup_keeps_erased_records_until_it_is_told_to_follow(cli, shells, url):

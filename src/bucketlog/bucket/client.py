@@ -286,6 +286,10 @@ class BucketClient:
         return self.last_failure is not None and self.last_failure.hint is Hint.DENIED
 
     @property
+    def was_awaiting_keys(self) -> bool:
+        return self.last_failure is not None and self.last_failure.code == AWAITING_KEYS
+
+    @property
     def keys_error(self) -> Unavailable | None:
         """Why no wait is worth going on with: for a whole timeout, the only keys there can be have been expired."""
         if not (expired_s := self.bucket.traffic.keys_expired_s) or expired_s < self.patience_s:

@@ -23,11 +23,15 @@ async def is_alias(candidate: BucketClient, known: BucketClient) -> bool | None:
     except Unavailable as error:
         raise (ProbeDenied if candidate.was_denied else Unavailable)(error.problem, advice=error.advice) from error
     try:
-        return await known.read(key, bytes) == body or None
-    except Missing:
-        return False
-    except Unavailable:
-        return None
+        while True:
+            try:
+                return await known.read(key, bytes) == body or None
+            except Missing:
+                return False
+            except Unavailable:
+                if not known.was_awaiting_keys:  # or that endpoint has yet to be asked
+                    return None
+                known.last_failure = None
     finally:
         with suppress(Unavailable):  # collection would
             await candidate.delete([key])
