@@ -106,6 +106,8 @@ async def test_ranges(bucket):
     for start, length in [(0, 1), (0, 100), (0, 500), (10, 20), (99, 5), (40, None), (7, 0)]:
         expected = Fetched(body[start:][:length], etag, 100, modified=ANY)
         assert await bucket.get("k", start=start, length=length, **WAIT) == expected
+    for last in 1, 30, 100, 500:
+        assert await bucket.get("k", last=last, **WAIT) == Fetched(body[-last:], etag, 100, modified=ANY)
     assert (await bucket.get("k", start=100, length=1, **WAIT)).status == 416
     assert await bucket.get("k", unless_etag=etag, length=10, **WAIT) == NotModified()
 

@@ -3,12 +3,21 @@
 import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import pytest
+from support.narrow_stores import OWN, busy_store
 from support.waiting import until
 
 import bucketlog
 from bucketlog import JoinRefused, NotRestored, Unavailable
+from bucketlog.api.database import checkout_of
+from bucketlog.bucket.client import BucketClient
+from bucketlog.places import finding
+from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.proposals import Request
+from bucketlog.protocol.records import SYSTEM, Writes
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.store import Fault
@@ -31,6 +40,45 @@ async def test_a_join_reads_head_once_and_downloads_while_both_probes_are_under_
         world.bucket.heal()
         await joining
         assert world.bucket.count("GET", "head", "new") == 1
+
+
+@pytest.mark.parametrize(("reach", "reads"), [(1.1, 1), (0.5, 2)])
+@virtual
+async def test_a_join_leaves_out_the_sections_of_a_long_head(reach, reads, monkeypatch):
+    async with busy_store() as store:
+        await store.stop_writing()
+        await asyncio.sleep(5)
+        head, node = store.bucket.read("head"), store.world.machine("new").new_node()
+        needed = len(head) - (sections_end := HeadBytes(head).header.sections_end)
+        monkeypatch.setattr(finding, "_FIRST_READ_SHARE", reach * needed / node.env.tuning.inline_max_bytes)
+        found = await node.run(finding.look_for_store(BucketClient(store.bucket.client("look"), node.env, 10)))
+        assert sections_end > needed / 10 and found.head.body == head[sections_end:]
+        await node.run(node.join(on_demand=True, keep=[OWN]))
+        assert store.bucket.count("GET", "head", node.name) == reads
+        await node.run(node.open())
+        await store.require_right(node)
+
+
+@virtual
+async def test_checkouts_that_join_together_on_one_machine_download_one_manifest():
+    with World(tuning=Tuning(inline_list_bytes=1)) as world:
+        await store_with_a_snapshot(world)
+        host, before = world.machine("new0").with_cache(), len(world.bucket.requests)
+        nodes = [each.new_node() for each in (host, *(world.machine(f"new{n}").beside(host) for n in (1, 2)))]
+        await asyncio.gather(*(node.run(node.join(on_demand=True)) for node in nodes))
+        assert sum("/snapshots/" in sent.key for sent in world.bucket.requests[before:]) == 1
+
+
+@virtual
+async def test_a_table_of_the_system_records_that_a_join_keeps_takes_one_request():
+    with World() as world:
+        first, random = await world.start("first", follow=False), Random(0)
+        keys = sorted(SYSTEM + side + random.randbytes(40).hex().encode() for side in (b"a/", b"z/") * 7000)
+        await checkout_of(first.db).commit(Request(Writes(keys, [b"1"] * len(keys))))
+        await first.db.snapshot(full=True)
+        [table] = [key for key in world.bucket.keys("lineages/") if "/parts/" in key]
+        await world.machine("new").new_node().join(on_demand=True)
+        assert len(world.bucket.read(table)) > 500_000 and world.bucket.count("GET", table, "new") == 1
 
 
 @pytest.mark.parametrize(("fault", "error"), [("ignore_if_match", JoinRefused), ("internal", Unavailable)])
@@ -56,13 +104,25 @@ async def test_either_probe_may_be_the_first_to_find_their_object_absent(seed, i
         assert (await (await world.start("first", follow=False)).db.put("k", 1)).commit == 1
 
 
+@pytest.mark.parametrize("refused", [0, 1, 3])
+def test_a_join_lists_the_traits_once_and_reads_them_until_it_is_answered(store, url, tmp_path, refused):
+    bucketlog.init(url, tmp_path / "first")
+    refusals = [Fault("slow_down", "GET", f"{url}/traits", count=refused)] * bool(refused)
+    counters = [Fault("latency", method, f"{url}/traits", seconds=0.001) for method in ("GET", "LIST")]
+    store.set_faults([*refusals, *counters])
+    bucketlog.join(url, tmp_path / "second")
+    with bucketlog.open(tmp_path / "second") as db:
+        db.put("k", 1)
+    assert store.fired()[-2:] == [1 + refused, 1]
+
+
 def test_a_store_that_is_newer_than_the_read_of_its_traits_is_not_taken_to_have_none(store, url, tmp_path):
     bucketlog.init(url, tmp_path / "first")
     store.set_faults([Fault("internal", "GET", f"{url}/head")])
     store.reset_stats()
     with ThreadPoolExecutor() as pool:
         joining = pool.submit(bucketlog.join, url, tmp_path / "early", timeout=600)
-        until(lambda: {200, 404} <= {row.status for row in store.stats().rows})  # the listing and the read
+        until(lambda: {200, 500} <= {row.status for row in store.stats().rows})  # the listing, and `head`
         store.write(f"{url}/traits", b'{"sse": "AES256"}')
         store.clear_faults()
         joining.result()

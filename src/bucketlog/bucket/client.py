@@ -358,7 +358,7 @@ class BucketClient:
             return retry.next_pause_s(longest_s=longest_s)
         usual_s = retry.next_pause_s(longest_s=_FIRST_PAUSE_S if self.refusals.must_insist else longest_s)
         giving_way_s = 0.0 if self.holds_leases else self.refusals.pause_s
-        return max(usual_s, giving_way_s * self.env.random.uniform(0.5, 1.5)) if giving_way_s else usual_s
+        return giving_way_s * self.env.random.uniform(0.7, 1.3) if giving_way_s else usual_s
 
     async def until_answered(
         self,
@@ -417,9 +417,9 @@ class BucketClient:
         get = partial(self.get_start, key, length)
         return OverlappingTries(get, lambda: self.bucket.traffic, HEAD_TIMEOUT_S, self.patience_s, _left_s)
 
-    async def get(self, key: str, timeout_s: float | None = None) -> Fetched | Unknown:
-        """One try at a whole object."""
-        reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s)
+    async def get(self, key: str, timeout_s: float | None = None, **span: int) -> Fetched | Unknown:
+        """One try at a whole object, or at a `span` as the bucket's `get` takes it."""
+        reply = await self.bucket.get(key, timeout_s=timeout_s or self.request_timeout_s, unless_etag=None, **span)
         return Unknown(Hint.FAILED, f"{key}: a 304 that was not asked for") if isinstance(reply, NotModified) else reply
 
     async def get_start(self, key: str, length: int, least_timeout_s: float = HEAD_TIMEOUT_S) -> Fetched | Unknown:

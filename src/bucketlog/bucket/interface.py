@@ -147,9 +147,16 @@ class Bucket(Protocol):
         """What the settings call the server; empty for AWS. One server may have several names."""
 
     async def get(
-        self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
+        self,
+        key: str,
+        *,
+        timeout_s: float,
+        unless_etag: str | None = None,
+        start: int = 0,
+        length: int | None = None,
+        last: int = 0,
     ) -> Fetched | NotModified | Unknown:
-        """Read the object, or up to `length` bytes of it from `start`."""
+        """Read the object, or up to `length` bytes of it from `start`, or else up to `last` bytes from its end."""
 
     async def old_versions(self, key: str, *, timeout_s: float, after: str = "") -> Sequence[Version] | Unknown:
         """The next that were replaced or deleted, newest first, past the id `after`. Empty if there are no more."""

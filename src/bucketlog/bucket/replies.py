@@ -35,7 +35,9 @@ _HINT_BY_CODE = {"NoSuchKey": Hint.MISSING, "RequestTimeTooSkewed": Hint.FAILED}
 _HINT_BY_CODE |= dict.fromkeys(("NoSuchBucket", "InvalidBucketName", *BAD_KEY_CODES, *WRONG_REGION_CODES), Hint.DENIED)
 
 
-def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | None) -> Fetched | NotModified | Unknown:
+def read_get(
+    reply: Reply, unless_etag: str | None, start: int, length: int | None, last_bytes: int = 0
+) -> Fetched | NotModified | Unknown:
     etag = _etag(reply)
     if reply.status == 304:
         is_untagged = b"etag" not in reply.headers and b"x-amz-request-id" in reply.headers  # as Ceph's are
@@ -52,6 +54,7 @@ def read_get(reply: Reply, unless_etag: str | None, start: int, length: int | No
             return _not_s3(reply, "its range and its length disagree")
     else:
         return _not_s3(reply, "it does not say which bytes it holds")
+    start = max(0, size - last_bytes) if last_bytes else start
     end = size if length is None else min(size, start + length)
     if first > start or first + len(reply.body) < end or 0 < start >= size:
         return _not_s3(reply, "it lacks the bytes that were asked for")

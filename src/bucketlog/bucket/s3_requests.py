@@ -140,20 +140,29 @@ class S3Requests:
         return twin
 
     async def get(
-        self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
+        self,
+        key: str,
+        *,
+        timeout_s: float,
+        unless_etag: str | None = None,
+        start: int = 0,
+        length: int | None = None,
+        last: int = 0,
     ) -> Fetched | NotModified | Unknown:
         headers = {}
         if unless_etag and replies.ETAG.fullmatch(unless_etag):  # no version has any other ETag
             headers["if-none-match"] = unless_etag
-        if start < 0 or (length or 0) < 0:
+        if min(start, length or 0, last) < 0:
             return Unknown(Hint.UNSENT, "a range cannot be negative")
         if start or length is not None:
             headers["range"] = f"bytes={start}-{'' if length is None else start + max(length, 1) - 1}"
+        elif last:
+            headers["range"] = f"bytes=-{last}"
 
         def read(reply: Reply) -> Fetched | NotModified | Unknown:
             if (refusal := self._replication.refusal_of(key, reply)) is not None:
                 return refusal
-            if isinstance(found := replies.read_get(reply, unless_etag, start, length), Fetched):
+            if isinstance(found := replies.read_get(reply, unless_etag, start, length, last), Fetched):
                 self._replication.note_read(key, found.etag, reply)
             return found
 

@@ -5,8 +5,7 @@ A checkout notes them when it joins, so its writes spend no request on them.
 
 import asyncio
 import re
-from collections.abc import AsyncIterator, Awaitable
-from contextlib import asynccontextmanager, suppress
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Final
@@ -76,7 +75,7 @@ class TraitSource:
         self._etag = CREATE  # of that object
         self._before_move: Traits | None = None  # as noted at an earlier place, in case the object is lost
         self._note: Path | None = None
-        self._reading_ahead: asyncio.Task[None] | None = None
+        self._listing: asyncio.Task[Listed | Unknown | None] | None = None  # for the next read to be answered
         self._refreshing: asyncio.Future[Traits | Unknown | None] | None = None  # None if it is cancelled
 
     @property
@@ -116,44 +115,17 @@ class TraitSource:
         """A PUT was denied. The bucket may have a new policy, and the store new traits to meet it."""
         self._is_doubted = not self._is_chosen
 
-    def read_ahead(self, timeout_s: float) -> None:
-        """Starts one try at reading the traits while a join looks for the store. It must then be `confirming`."""
-
-        async def read() -> None:
-            listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
-            try:
-                if not isinstance(found := await self.stored(timeout_s, listing), Unknown):
-                    self.known = found or Traits()
-            finally:
-                await stop(listing)
-
+    def list_ahead(self, timeout_s: float) -> None:
+        """While a join looks for the store. That may be newer than the listing, so the read must wait for it."""
         if self.known is None:
-            self._reading_ahead = asyncio.create_task(read())
+            self._listing = asyncio.create_task(look_up(self._bucket, TRAITS, timeout_s))
 
-    async def stop_reading_ahead(self) -> None:
-        reading, self._reading_ahead = self._reading_ahead, None
-        await stop(reading)
-
-    @asynccontextmanager
-    async def confirming(self, timeout_s: float) -> AsyncIterator[None]:
-        """Once the store has been found: it may be newer than their absence. In doubt, the next write reads them."""
-
-        async def may_be_stored() -> bool:
-            found = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-            return not (isinstance(found, Unknown) and found.may_be_missing)
-
-        look = asyncio.create_task(may_be_stored()) if self._reading_ahead else None
-        try:
-            yield
-            if look and await look and self.known == Traits():
-                self.known = None
-        finally:
-            await stop(look)
+    async def stop_listing(self) -> None:
+        listing, self._listing = self._listing, None
+        await stop(listing)
 
     async def get(self, timeout_s: float) -> Traits | Unknown:
         """Writes that ask at once share one try."""
-        if self._reading_ahead:
-            await asyncio.wait([self._reading_ahead])
         if self.known is not None and not self._is_doubted:
             return self.known
         if (found := await asyncio.shield(self._refreshing) if self._refreshing else None) is None:
@@ -218,27 +190,23 @@ class TraitSource:
             self.known = before
         return reply
 
-    async def stored(
-        self, timeout_s: float, listing: Awaitable[Listed | Unknown | None] | None = None
-    ) -> Traits | Unknown | None:
+    async def stored(self, timeout_s: float) -> Traits | Unknown | None:
         first = await self._bucket.get(TRAITS, timeout_s=timeout_s)
-        if not isinstance(found := await self._confirmed(first, timeout_s, listing), Unknown):
+        if not isinstance(found := await self._confirmed(first, timeout_s), Unknown):
             self.is_uploaded = isinstance(first, Fetched) and not _is_generated(first.body)
             self.may_be_generated = self.is_uploaded and isinstance(first, Fetched) and bool(checked_json(first.body))
             self._etag = first.etag if isinstance(first, Fetched) else CREATE
+            await self.stop_listing()
         return found
 
-    async def _confirmed(
-        self,
-        first: Fetched | NotModified | Unknown,
-        timeout_s: float,
-        listing: Awaitable[Listed | Unknown | None] | None,
-    ) -> Traits | Unknown | None:
+    async def _confirmed(self, first: Fetched | NotModified | Unknown, timeout_s: float) -> Traits | Unknown | None:
         """One that a person wrote has no checksum. Two answers must agree instead, as they must on absence."""
         if isinstance(first, Unknown):
             if not first.may_be_missing:
                 return first
-            entry = await (listing or look_up(self._bucket, TRAITS, timeout_s))
+            listing, self._listing = self._listing, None
+            if not listing or isinstance(entry := await listing, Unknown):
+                entry = await look_up(self._bucket, TRAITS, timeout_s)
             return first if isinstance(entry, Listed) else entry
         body = first.body if isinstance(first, Fetched) else b""
         if not checked_json(body) and (second := await self._bucket.get(TRAITS, timeout_s=timeout_s)) != first:

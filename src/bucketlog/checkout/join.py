@@ -148,9 +148,7 @@ async def _join(
             if checkout.is_whole and keep is not None:
                 logger.warning("This checkout goes on holding every record. To join on demand, use an empty folder.")
                 joined = replace(joined, keep=None)
-            async with client.bucket.traits.confirming(client.request_timeout_s):
-                is_granted = await checkout._access.is_granted_soon()
-            if not is_granted:
+            if not await checkout._access.is_granted_soon():
                 checkout._access.doubt()
         else:
             write_membership(folder, replace(joined, is_joining=True), env.random.randbytes(4).hex())
@@ -185,9 +183,8 @@ async def _restore_while_testing(checkout: Checkout, found: FoundStore) -> Posit
     restoring = checkout.mark_now()
     tester = BucketClient(client.bucket, client.env, client.patience_s)  # a denial counts only among denials
     tester.refusals = client.refusals
-    async with client.bucket.traits.confirming(client.request_timeout_s):
-        if not await WriteAccess(checkout.folder, tester).is_granted():
-            checkout._access.doubt()
+    if not await WriteAccess(checkout.folder, tester).is_granted():
+        checkout._access.doubt()
     is_tested.set()
     return await restoring.position()
 

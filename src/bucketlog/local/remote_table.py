@@ -18,6 +18,7 @@ from bucketlog.local.table import PASSES_ALL, Table
 from bucketlog.local.table_set import TableSet
 from bucketlog.protocol.manifest import PartRef
 from bucketlog.protocol.position import Position
+from bucketlog.protocol.records import SYSTEM
 from bucketlog.protocol.tables import Words, filter_bytes, passing
 
 _REQUEST_BYTES: Final = 8 << 10  # what a small request counts for
@@ -117,7 +118,9 @@ class RemoteTable(Table):
         """A file has its blocks in order, with a page after every few, then any filter, and last its root."""
         ref, root, cheap = self.ref, Piece.at(self.ref.root), self._table_set.env.tuning.fetch_ahead_bytes
         ends = [(start <= ref.first, ref.last < end) for start, end in need.ranges if need.size >= ref.size]
-        if ref.size <= 4 * cheap or (True, True) in ends:
+        # The kept system records lie on both sides of jobs' own, which a table of live records lacks.
+        is_mostly_kept = ref.first >= SYSTEM and any(first for first, _ in ends) and any(last for _, last in ends)
+        if ref.size <= (32 if is_mostly_kept else 4) * cheap or (True, True) in ends:
             return [root.span(ref.size)]
         filter_size = filter_bytes(ref.count) * self._is_run
         lead = 0 if filter_size > cheap else filter_size + cheap * ((False, True) in ends)

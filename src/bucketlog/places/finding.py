@@ -1,23 +1,30 @@
 """The first read of `head` at a URL, before it is known which store is there."""
 
 import asyncio
-from typing import NamedTuple
+from contextlib import suppress
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
 
 from bucketlog.bucket.client import Action, BucketClient, Missing
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.environment import Moment
-from bucketlog.errors import Corrupt
+from bucketlog.errors import Corrupt, Error
 from bucketlog.places.moves import find_moved
 from bucketlog.protocol import names
-from bucketlog.protocol.head import HeadBytes
+from bucketlog.protocol.head import HeadBytes, Tail, past_sections
 from bucketlog.protocol.places import Closed
 from bucketlog.tasks import stop
+
+_FIRST_READ_SHARE: Final = 0.75  # of the most rounds that `head` keeps, which it has only just after a peak
+_MAY_BLAME_THE_RANGE: Final = 200, 206, 400, 416, 501
 
 
 class FoundStore(NamedTuple):
     store_id: bytes
     head: Fetched  # only its header has been checked
     asked: Moment
+    start: int  # of those bytes, which leave out any sections
 
 
 class Search:
@@ -29,13 +36,20 @@ class Search:
         self._traits = client.bucket.traits
         self._has_begun = False
         self._first_look: asyncio.Task[FoundStore | Unknown] | None = None
+        self._reading_traits: asyncio.Task[object] | None = None  # so that the join's probes need not wait for them
 
     def begin(self) -> None:
         """Send the first requests, if they are not under way."""
         if not self._has_begun:
-            self._has_begun, self._first_look = True, asyncio.create_task(look_for_store(self.client, follows=True))
+            self._has_begun, self._first_look = True, asyncio.create_task(self._look())
             self.client.bucket.traffic.will_fan_out = True
-            self._traits.read_ahead(self.client.request_timeout_s)
+            self._traits.list_ahead(self.client.request_timeout_s)
+
+    async def _look(self) -> FoundStore | Unknown:
+        client = self.client
+        if isinstance(found := await look_for_store(client, follows=True), FoundStore):
+            self._reading_traits = asyncio.create_task(client.bucket.traits.get(client.request_timeout_s))
+        return found
 
     async def found(self) -> FoundStore:
         client, misses = self.client, 0
@@ -43,7 +57,7 @@ class Search:
         async def attempt() -> FoundStore | Unknown:
             nonlocal misses
             first_look, self._first_look = self._first_look, None
-            found = await (first_look or look_for_store(client, follows=True))
+            found = await (first_look or self._look())
             misses += isinstance(found, Unknown) and found.hint is Hint.MISSING
             if misses >= 5:
                 raise Missing(
@@ -57,17 +71,18 @@ class Search:
 
     async def aclose(self) -> None:
         await stop(self._first_look)
-        await self._traits.stop_reading_ahead()
+        await stop(self._reading_traits)
+        await self._traits.stop_listing()
 
 
 async def look_for_store(client: BucketClient, follows: bool = False) -> FoundStore | Unknown:
     """One try."""
     asked = client.env.moment()
-    reply = await client.with_short_timeout(0, lambda _: client.get(names.HEAD))  # only to learn the distance
+    reply, start = await _read_head(client)
     if isinstance(reply, Unknown):
         return reply
     try:
-        return FoundStore(HeadBytes(reply.body).header.position.store_id, reply, asked)
+        return FoundStore(HeadBytes(reply.body, start).header.position.store_id, reply, asked, start)
     except Corrupt as error:
         if follows and isinstance(error, Closed):
             if isinstance(moved := await find_moved(client.bucket, error, client.env), Unknown):
@@ -75,3 +90,23 @@ async def look_for_store(client: BucketClient, follows: bool = False) -> FoundSt
             await client.move_to(moved)
             return await look_for_store(client)
         return Unknown(Hint.FAILED, f"head: {error}")
+
+
+async def _read_head(client: BucketClient) -> tuple[Fetched | Unknown, int]:
+    """All of it, less any sections, and where that begins. Its end nearly always holds that, and says where."""
+
+    async def get(**span: int) -> Fetched | Unknown:  # a short timeout is only a way to learn the distance
+        return await client.with_short_timeout(0, lambda _: client.get(names.HEAD, None, **span))
+
+    reply = await get(last=int(_FIRST_READ_SHARE * client.env.tuning.inline_max_bytes))
+    if isinstance(reply, Unknown):
+        return await get() if reply.status in _MAY_BLAME_THE_RANGE else reply, 0
+    if len(reply.body) == reply.object_size:
+        return reply, 0
+    with suppress(Error):
+        if end := Tail(reply.body, reply.object_size).said.sections_end:
+            if end < reply.object_size - len(reply.body) and isinstance(reply := await get(start=end), Unknown):
+                return reply, 0
+            body, end = past_sections(reply.body, reply.object_size)
+            return replace(reply, body=body), end
+    return await get(), 0

@@ -401,6 +401,15 @@ class Tail:
         return header, frames
 
 
+def past_sections(data: bytes, object_size: int) -> tuple[bytes, int]:
+    """From `head`'s last bytes: all that follows its sections, and where. Raises `Corrupt` unless they hold that."""
+    start, end = object_size - len(data), Tail(data, object_size).said.sections_end
+    if not 0 < end >= start:
+        raise Corrupt("these bytes of head do not reach back to its sections")
+    HeadBytes(rest := data[end - start :], end)
+    return rest, end
+
+
 def continuation(held: Position, log: bytes) -> list[Frame]:
     """The frames in these bytes. Raises `Corrupt` unless they can simply be applied to a copy at that position."""
     frames = decode_frames(log) if log else []

@@ -55,7 +55,7 @@ async def restore_on_demand(
         if stage.extends_copy:
             await ranges.fetch([remote], Need())
         else:
-            remote.store(0, await client.read(snapshot.key, remote.verified))
+            remote.store(0, await objects.read(snapshot.key, remote.verified))
         return remote.read()
 
     async def fetch_kept() -> None:

@@ -14,7 +14,7 @@ from bucketlog.environment import Moment
 from bucketlog.errors import Error
 from bucketlog.local.state import CopyStatus
 from bucketlog.protocol import names
-from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, Origins, Tail
+from bucketlog.protocol.head import HEADER_ROOM, Head, HeadBytes, Origins, Tail, past_sections
 from bucketlog.protocol.head_read import Finding, HeadRead
 from bucketlog.replica.state import Known
 
@@ -176,8 +176,8 @@ class HeadRequests:
                     if 0 < (end := Tail(reply.body, reply.object_size).said.sections_end) < start:
                         start = end
                         continue
-                    if end and HeadBytes(body := reply.body[end - start :], end):
-                        return sent, replace(reply, body=body), end
+                    body, end = past_sections(reply.body, reply.object_size)
+                    return sent, replace(reply, body=body), end
             elif isinstance(reply, NotModified) or reply.status != OUT_OF_RANGE:
                 return sent, reply, 0
             break

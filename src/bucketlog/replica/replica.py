@@ -338,7 +338,7 @@ class Replica:
         etag, first, self.found_store = self._etag_of(held) if in_hand else None, self.found_store, None
         start = last.sections_end if (last := self.newest_header or held) and not self._wanting_sections else 0
         if first and held is None:  # a copy that another process has made since may be ahead of it
-            (sent, reply), start = self.requests.adopt(first.asked, first.head), 0
+            (sent, reply), start = self.requests.adopt(first.asked, first.head), first.start
         else:
             sent, reply, start = await self.requests.whole(etag, start)
         if isinstance(reply, Unknown):

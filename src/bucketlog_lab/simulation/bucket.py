@@ -68,7 +68,7 @@ class Request(NamedTuple):
     fault: str
 
 
-@dataclass
+@dataclass(eq=False)
 class Downlink:
     """A narrow link from the bucket, which bodies cross one after another. None times out, since its bytes move."""
 
@@ -270,7 +270,14 @@ class BucketClient:
         return self.at(self.url)
 
     async def get(
-        self, key: str, *, timeout_s: float, unless_etag: str | None = None, start: int = 0, length: int | None = None
+        self,
+        key: str,
+        *,
+        timeout_s: float,
+        unless_etag: str | None = None,
+        start: int = 0,
+        length: int | None = None,
+        last: int = 0,
     ) -> Fetched | NotModified | Unknown:
         def effect(fault: str) -> Fetched | NotModified | Unknown:
             if fault == "html_200":
@@ -282,7 +289,7 @@ class BucketClient:
             size = len(found.body)
             if start >= size and (start or length is not None):
                 return Unknown(Hint.FAILED, "416 InvalidRange", 416, "InvalidRange")
-            body = found.body[start : None if length is None else start + length]
+            body = found.body[-last:] if last else found.body[start : None if length is None else start + length]
             if body and fault in ("corrupt_body", "stuck_bit", "short_body"):
                 at = len(body) // 2 if fault == "stuck_bit" else self._bucket.random.randrange(len(body))
                 if fault == "short_body":
