@@ -8,7 +8,9 @@ from support.counted_reads import counted_as_large, times_of
 from bucketlog.api.database import checkout_of
 from bucketlog.bucket.interface import Hint
 from bucketlog.bucket.traits import Traits, TraitSource
+from bucketlog.jobs.model import WorkControl
 from bucketlog.leases.watching.election import WATCHERS
+from bucketlog.tuning import Tuning
 from bucketlog_lab.simulation import VirtualBucket, true_time, virtual
 from bucketlog_lab.simulation.world import World
 from bucketlog_lab.virtual_storms import StormyFleet
@@ -77,6 +79,18 @@ async def test_one_refused_read_does_not_cost_a_cold_start_a_second():
         assert refusal.fired and ended - began < 0.7
 
 
+@pytest.mark.parametrize(("count", "least_s", "most_s"), [(4, 0.5, 2), (12, 8, 30)])
+@virtual
+async def test_a_start_pauses_briefly_for_a_few_refusals_and_gives_way_to_many(count, least_s, most_s):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        owner = await counted_as_large(world)
+        await owner.run(owner.db.snapshot(full=True))
+        node = world.machine("new").new_node()
+        world.bucket.inject("slow_down", "GET", f"lineages/{owner.db.position.lineage}/snap", count=count)
+        began, ended = await times_of(node.run(node.join(on_demand=True, timeout=60)))
+        assert least_s < ended - began < most_s
+
+
 @virtual
 async def test_a_process_that_keeps_being_refused_asks_about_once_a_pace():
     with World(bucket=VirtualBucket(profile="s3")) as world:
@@ -87,6 +101,36 @@ async def test_a_process_that_keeps_being_refused_asks_about_once_a_pace():
         assert world.bucket.count("PUT", "inbox/0", poster.name) - posts <= 4
         world.bucket.heal(refusal)
         await put
+
+
+@virtual
+async def test_a_runner_that_is_slow_to_leave_asks_for_no_seat_meanwhile():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        owner, runner, control = await counted_as_large(world), await world.start("runner"), WorkControl()
+        working = runner.spawn(runner.db.work({"never": lambda job: None}, control=control))
+        await asyncio.sleep(3)
+        world.bucket.inject("slow_down", "PUT", client=runner.name)
+        control.drain()
+        async with owner.db.lease("worth watching"):
+            began, ended = await times_of(working)
+        assert ended - began > 8 and not world.bucket.count("GET", WATCHERS, runner.name)
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+@virtual
+async def test_a_checkout_that_is_being_refused_leaves_without_moving_to_a_new_snapshot(is_refused):
+    with World(tuning=Tuning(tail_rounds=4, upkeep_check_s=1e6)) as world:
+        owner = await counted_as_large(world, follow=False)
+        await (node := world.machine("leaver").new_node()).join(on_demand=True)
+        for n in range(40):
+            await owner.db.put("k", n)
+        world.bucket.inject("slow_down", "GET", "head", count=2 if is_refused else 0, client=node.name)
+        await (await node.open(follow=False)).sync()
+        await owner.db.snapshot(full=True)
+        await node.db.sync()
+        before = world.bucket.count("GET", client=node.name)
+        await node.db.close()
+        assert (world.bucket.count("GET", client=node.name) == before) == is_refused
 
 
 @virtual

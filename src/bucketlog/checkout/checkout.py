@@ -754,7 +754,8 @@ class Checkout:
                     await self.sync()
                 elif self._replica.known.confirmed_by or self._replica.narrowly_known.confirmed_by:
                     self._stamp()
-                    await self.fetching.move_on_in_parting()
+                    if not self.client.refusals.pause_s:  # thousands may be leaving, most of them for good
+                        await self.fetching.move_on_in_parting()
                     if self._local.needs_compacting():
                         await self.env.offload(lambda: self._local.compact(quick=True))
         finally:

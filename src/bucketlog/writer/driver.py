@@ -74,7 +74,6 @@ _STALE_POST_S = 5.0  # one that still waits has been sent again
 _READING_BEAT_S, _NARROW_BEAT_S = 0.1, 1.0
 _WIDE_S = 2.0
 _PROVEN_RIGHTS_S = 30.0
-_STORM_REFUSALS = 2  # more, for a refused post: only thousands of writers at once reach that limit
 # Each step looks at every waiting write. Without a rest, each new one of a busy process would cost a step.
 _FEW_WRITES, _REST_A_WRITE_S = 32, 30e-6
 _GATHERINGS_SHARE = (
@@ -498,7 +497,7 @@ class Writer:
             ending = ending if moved_at == self._client.moved_at else RequestResult.FAILED  # it lies in the old place
             took_s = (now := self._env.now()) - sent_at
             if ending is RequestResult.CONTENDED and inbox is self._inbox:
-                self._client.refusals.note(_STORM_REFUSALS)
+                self._client.refusals.note_storm()
             self.machine.send_ended(writes, ending, now, took_s * outgoing.is_bulky, self._client.refusals.pause_s)
             self.machine.lag.note_trip(took_s)
             if ending is not RequestResult.DONE:

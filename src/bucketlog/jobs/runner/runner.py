@@ -278,6 +278,7 @@ class Runner:
                     await self._nap(min(wake_at, self._env.now() + _LONGEST_NAP_S))
         finally:
             self._control.listeners.remove(wake)
+            self._sweeper.is_exiting = True
             await stop(*self._tasks.values())
             for attempt in self._attempts:
                 attempt.abandon()

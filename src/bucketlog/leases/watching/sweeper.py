@@ -80,6 +80,7 @@ class Sweeper:
         self._awaited: dict[str, float] = {}  # of `Survey.renewed_at`: it watches until these change, seated or not
         self._last_in_turn: dict[str, float] = {}
         self._is_parting = False
+        self.is_exiting = False  # then it asks for no seat, which it would give up at once
 
     async def run(self) -> None:
         """It makes no request while no lease is open, and that time does not count towards its next check."""
@@ -104,6 +105,8 @@ class Sweeper:
             await stop(self._watching, self._deleting, *self._expiring.values())
 
     async def _check(self) -> float:
+        if self.is_exiting and not self.election.is_seated:
+            return math.inf
         is_bystander = self.election.stands_aside and not (self._awaited or self._is_parting)
         return await (beacon.check_if_silent(self._checkout, self.election) if is_bystander else self.election.check())
 
