@@ -74,9 +74,11 @@ async def test_a_machines_writers_do_not_race_one_another():
         assert world.bucket.count("PUT", names.HEAD) - swaps <= len(heads) + 2
 
 
+@pytest.mark.parametrize("seed", range(4))
 @virtual
-async def test_a_neighbour_that_is_stopped_in_a_race_keeps_nobody_waiting():
-    with s3_world() as world:
+async def test_a_neighbour_that_is_stopped_in_a_race_keeps_nobody_waiting(seed):
+    with s3_world(seed=seed) as world:
+        world.bucket.has_scatter = False  # the limit leaves no room for one slow request
         stopped, other = await one_machines_crowd(world, 2)
         await asyncio.sleep(12)
         held = world.bucket.inject("hold", "PUT", names.HEAD, count=1)

@@ -44,9 +44,11 @@ async def test_a_far_writer_beside_busy_near_ones(near_writers, pause_s, distanc
             assert await timed(far.db.put("far", n)) < (0.8 + 5 * distance_s) * 2
 
 
+@pytest.mark.parametrize("seed", range(3))
 @virtual
-async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
-    with s3_world() as world:
+async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end(seed):
+    with s3_world(seed=seed) as world:
+        world.bucket.has_scatter = False  # so that the bucket's draws do not decide its races
         far = await start(world, "far", 0.2, follow=False)
 
         async def run_commands(machine):
@@ -60,7 +62,7 @@ async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
         for n in range(10):
             await asyncio.sleep(3)
             waits.append(await timed(far.db.put("far", n)))
-        assert max(waits) < 3 and median(waits) < 1.5  # a read, a post and a look, with no lost swap first
+        assert max(waits) < 2.5 and median(waits) < 1.5  # a read, a post and a look, with no lost swap first
         for task in commands:
             task.cancel()
 

@@ -101,6 +101,7 @@ class VirtualBucket:
         self.places = {(self.endpoint, url): self}  # by endpoint and URL, with every other that `place` has made
         self.profile = profile
         self.latency_s = latency_s
+        self.has_scatter = True  # without it, each request takes its profile's median
         self.distances_s: dict[str, float] = {}  # by machine: added to each of its round trips
         self.downlinks: dict[str, Downlink] = {}  # by machine
         self.page_keys = 1000
@@ -209,7 +210,7 @@ class VirtualBucket:
         if self.profile != "s3":
             return self.latency_s * (0.5 + self.random.random())
         median_s, p99_s = (_EXPRESS_LATENCY_S if self.is_directory else _S3_LATENCY_S)[method]
-        return median_s * math.exp(self.random.gauss(0, math.log(p99_s / median_s) / _P99_SIGMAS))
+        return median_s * math.exp(self.has_scatter * self.random.gauss(0, math.log(p99_s / median_s) / _P99_SIGMAS))
 
     def transfer_s(self, method: str, size: int) -> float:
         self.bytes[method] += size
