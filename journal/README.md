@@ -48,7 +48,8 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | [Ten thousand checkouts](ten-thousand.md) | How a fleet paces its polls | |
 | [A model that throttles](a-model-that-throttles.md) | How the scale model meets the read limit, the census and teams, and what 0.4.0 does in it | |
 | [A fleet at the read limit](a-fleet-at-the-read-limit.md) | Why trouble no longer adds reads, and how often fleets of each size poll | Its pause of 2.5 s is [now graded](storms.md). |
-| [Storms](storms.md) | Who insists and who gives way when thousands start, leave or wake, and how jobs pass killed runners | |
+| [Storms](storms.md) | Who insists and who gives way when thousands start, leave or wake, and how jobs pass killed runners | Its first pauses are [now shorter](six-hundred-starts.md). |
+| [Six hundred starts](six-hundred-starts.md) | How long a refused starter pauses, and which of a join's requests and bytes could go | |
 | [One pace for a fleet](one-pace-for-a-fleet.md) | Why the combiner sets a large fleet's slowdown, and where its reads and its bill go | |
 | [A large fleet's peak](a-large-fleets-peak.md) | How polls, answers and sections behave in a peak and after it, and when the combiner dies in one | |
 | [A mirror](mirror.md) | Why S3 Express holds only a copy, how that is trusted, and the lane that was passed over | |

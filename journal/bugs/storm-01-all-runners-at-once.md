@@ -11,6 +11,6 @@ Cause: The bucket refuses the combiner's requests with everyone else's. The comb
 Fix: The combiner insists, and all others give way. See [storms](../storms.md).
 
 What remains: On thirty machines, at bf21f837, the log kept going while runners left. While they started it made 1.3 rounds a second for 10 s, and writes took 13 s at p99 and up to 22.
-Those hosts' cores were full, so part of that is the test's. And 600 cold starts now take twice as long, 11 s at the median and 22 at p99, most of it in pauses.
+Those hosts' cores were full, so part of that is the test's. 600 cold starts took 11 s at the median and 22 at p99, most of it in pauses, which are [now shorter](../six-hundred-starts.md).
 
 Test: none for what remains, which needs thirty machines. `tests/replica/test_storms.py` covers the fix.
