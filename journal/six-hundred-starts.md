@@ -75,3 +75,19 @@ A runner that is leaving no longer asks for a sweeper's seat, and a checkout tha
 
 The model does not reproduce the 21 s for which the whole fleet's leavers went on. Its 7,000 leave in 3 s at the median and 5 at most, with either pause. In the benchmark a leaver also syncs and waits to show that commit, which a real one does not.
 A leaver could go once its post is stored, and save its looks. But a post can be missed in a crowd, and a dead place in line costs a job seconds. That was not built.
+
+## A fault in the model
+
+With the new pause, the test of 5,600 runners that start and leave failed, at 1.9 rounds a second while they left. The model had counted the combiner's deputy for a hundred processes, though a fleet has one, and it lists the inbox without a pause.
+That made up to 140,000 listings, which crowded out the combiner's. *Wrong guess:* that writers in a crowd still needed the steep pauses. Two ways of restoring them left the listings as high.
+
+With the deputy counted once, the versions are alike. These are six seeds at 1%, in virtual time.
+
+| | Before | After |
+|---|---|---|
+| Rounds a second while they start | 5.6 to 7.2 | 5.5 to 7.1 |
+| Others' visible p99 then, s | 3.5 to 5.8 | 3.4 to 5.3 |
+| Rounds a second while they leave | 5.2 to 7.3 | 5.7 to 6.7, and **3.2** on one seed |
+| Others' visible p99 then, s | 3.4 to 4.4 | 3.3 to 4.0, and **7.7** on that seed |
+
+On that seed the log stood still for 3.1 s. Its cause was not traced.

@@ -49,7 +49,7 @@ class Storm(NamedTuple):
 
 
 class _Bucket(virtual_fleet._Bucket):
-    """Only the combiner stands for itself alone. Each post that it reads weighs as much as its writer."""
+    """Only the combiner and its deputy stand for themselves. Each post that they read weighs as much as its writer."""
 
     def __init__(self, seed: int, share: float) -> None:
         super().__init__(seed, share)
@@ -57,13 +57,16 @@ class _Bucket(virtual_fleet._Bucket):
         self.rounds: list[float] = []
         self._until = dict.fromkeys(_PER_S, 0.0)
         self._posts: dict[str, float] = {}
-        self._swapper = self._combiner = ""
+        self._swapper = self._combiner = self._deputy = ""
+        self.name_of_writer: Callable[[bytes], str] = lambda id: ""
         self.on_write = self._note_round
 
     def _note_round(self, key: str, body: bytes) -> None:
         if key == names.HEAD:
             self.rounds.append(true_time())
-            self._combiner = self._swapper if HeadBytes(body).header.combining.combiner else ""
+            combining = HeadBytes(body).header.combining
+            self._combiner = self._swapper if combining.combiner else ""
+            self._deputy = self.name_of_writer(combining.deputy) if combining.deputy else ""
 
     def admits(self, request: Request, cost: int) -> bool:
         now, site = true_time(), request.client.partition("-")[0]
@@ -72,7 +75,7 @@ class _Bucket(virtual_fleet._Bucket):
         if self.is_directory or not self.is_weighing:
             return VirtualBucket.admits(self, request, cost)
         kind = "read" if request.method in ("GET", "LIST") else "write"
-        if request.client == self._combiner:
+        if request.client in (self._combiner, self._deputy):
             weight = min(_MOST_DELETED, cost * self._posts.get(request.key, 1.0))
         else:
             weight = float(kind == "write") if site == "rest" else 1 / self._share
@@ -96,6 +99,11 @@ class StormyFleet(VirtualFleet):
         self._are_waiting = are_waiting
         self._following: dict[Node, asyncio.Future[None]] = {}
         self._work: dict[Node, tuple[WorkControl, asyncio.Future[object]]] = {}
+        self.bucket.name_of_writer = self._name_of_writer
+
+    def _name_of_writer(self, id: bytes) -> str:
+        writers = ((node.name, checkout_of(node.db)._writer) for node in self._shown)
+        return next((name for name, writer in writers if writer and writer.machine.id == id), "")
 
     def places_in_line(self) -> list[bytes]:
         view = checkout_of(self._writers[False][-1].db).local.view()
