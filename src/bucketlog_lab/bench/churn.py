@@ -44,10 +44,10 @@ def require_one_host(harness: BenchHarness) -> None:
         raise FleetError("This workload runs on one host.")
 
 
-def write_changes(harness: BenchHarness, checkout: Path, churn: Churn) -> Checksum:
+def write_changes(harness: BenchHarness, checkout: Path, churn: Churn, cache: Path | None = None) -> Checksum:
     """With no upkeep, so that they all come after the newest snapshot."""
     harness.say(f"writing {churn.changes:,} changes")
-    return Checksum(*harness.call(_write, (str(checkout), churn)))
+    return Checksum(*harness.call(_write, (str(checkout), churn), cache))
 
 
 async def _write(_: Link, task: tuple[str, Any]) -> Checksum:

@@ -75,12 +75,13 @@ def resident_mb() -> float:
 
 
 def disk_bytes(*folders: Path) -> int:
-    """A file with several links counts once."""
+    """A file with several links counts once, and one that goes meanwhile may not count."""
     blocks = {}
-    for path in (path for folder in folders for path in folder.rglob("*")):
-        with contextlib.suppress(FileNotFoundError):
-            status = path.stat()
-            blocks[status.st_ino] = status.st_blocks
+    for parent, subfolders, files in (entry for folder in folders for entry in os.walk(folder)):
+        for name in subfolders + files:
+            with contextlib.suppress(FileNotFoundError):
+                status = Path(parent, name).stat()
+                blocks[status.st_ino] = status.st_blocks
     return 512 * sum(blocks.values())
 
 

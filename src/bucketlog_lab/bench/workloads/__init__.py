@@ -39,6 +39,7 @@ WORKLOADS = {
     "reads": "local gets, a prefix scan and an export, with a million changes since the snapshot",
     "questions": "filters with and without an index, totals and Arrow, through both APIs and the command",
     "snapshot": "a snapshot after a million changes, beside other writers",
+    "lifetime": "expiry, a snapshot and a new base, while others commit, follow and start cold",
     "rewind": "what a follower downloads after a rewind of a few commits",
     "scattered-import": "what a follower downloads after an import that touches every part",
     "behind": "checkouts that are an hour, a day and 14 days behind catch up",

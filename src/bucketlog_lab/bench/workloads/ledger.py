@@ -13,6 +13,7 @@ from bucketlog.jobs.ledger import keys, ledger
 from bucketlog.jobs.ledger.ledger import JobRecord
 from bucketlog.protocol.proposals import Request
 from bucketlog_lab.bench import churn
+from bucketlog_lab.bench.footprint import run_measured
 from bucketlog_lab.bench.harness import BenchHarness
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
@@ -24,6 +25,7 @@ JOBS_A_COMMIT = 5000
 NAMES = "build", "test", "deploy", "report"
 FAILED_ONE_IN = 1000
 REPEATS = 5
+FILE_BYTES = 10_000_000
 LISTINGS = {"newest": [], "failed": ["--state", "failed"], "named": ["--name", "deploy"]}
 
 
@@ -60,6 +62,21 @@ def measure(harness: BenchHarness) -> None:
             times["runner"].append(time.monotonic() - began)
             runner.communicate()
     churn.check_contents(harness, workspace, seed)
+    times |= _time_a_file(harness, command, env)
+
+
+def _time_a_file(harness: BenchHarness, command: list[str], env: dict[str, str]) -> dict[str, list[float]]:
+    source, copy = harness.scratch / "source", harness.scratch / "copy"
+    steps = {"file_put": ["put", "f", str(source)], "file_get": ["get", "f", "-o", str(copy)]}
+    times = {name: list[float]() for name in steps}
+    for _ in range(REPEATS):
+        source.write_bytes(random.randbytes(FILE_BYTES))
+        for name, words in steps.items():
+            times[name].append(run_measured([*command, "file", *words], env).seconds)
+        if copy.read_bytes() != source.read_bytes():
+            churn.note_problem(harness, "a file came back changed")
+        copy.unlink()
+    return times
 
 
 async def fill_ledger(_: Link, task: tuple[str, int]) -> dict[str, list[str]]:
@@ -87,7 +104,7 @@ def report(results: Results) -> Report:
     times = results.lead.notes["times"]
     report = Report(results, f"a ledger of {results.options['jobs']:,} jobs", [f"{name}_s" for name in times])
     for name, seconds in times.items():
-        what = "to its first job's output" if name == "runner" else "to list ten"
+        what = "to list ten" if name in LISTINGS else "to its first job's output" if name == "runner" else "for 10 MB"
         text = f"{median(seconds):.2f} s {what}; {seconds[0]:.2f} s the first time"
         report.add(name, text, **{f"{name}_s": median(seconds), f"{name}_first_s": seconds[0]})
     churn.add_checks(report)

@@ -5,11 +5,18 @@ With `--rate` the loop is open: commits are called at random times, however many
 
 import argparse
 import asyncio
+import contextlib
+import json
 import math
+import tempfile
+from pathlib import Path
 from typing import Any
 
+import bucketlog
+from bucketlog import aio
 from bucketlog_lab.bench import closed_loop
 from bucketlog_lab.bench.actor import Actor
+from bucketlog_lab.bench.dataset import BUSY_AREA, STATES, run_key
 from bucketlog_lab.bench.floors import crowd
 from bucketlog_lab.bench.floors.setting import Setting
 from bucketlog_lab.bench.harness import BenchHarness
@@ -17,13 +24,20 @@ from bucketlog_lab.bench.layout import evenly
 from bucketlog_lab.bench.records import Results
 from bucketlog_lab.bench.report import Report
 from bucketlog_lab.bench.workloads.burst import START_SPREAD_S
+from bucketlog_lab.fleet import Link
 from bucketlog_lab.fleet.harness import count
+
+SCHEMA = {
+    "required": ["state", "by", "ts"],
+    "properties": {"state": {"enum": STATES}, "by": {"pattern": r"^\S+$"}, "ts": {"type": "integer", "minimum": 0}},
+}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     closed_loop.add_arguments(parser, seconds=60, writers=1400)
     parser.add_argument("--checkouts", type=count, help="processes, writers included (ten for seven writers)")
     parser.add_argument("--rate", type=count, help="offer this many commits a second (each writer waits for its last)")
+    parser.add_argument("--schema", action="store_true", help="first give all that they write a schema, which stays")
 
 
 def checkouts(options: dict[str, Any]) -> int:
@@ -56,7 +70,23 @@ async def act(actor: Actor) -> None:
         await closed_loop.commit_typically(actor)
 
 
+async def _apply_schema(_: Link, task: tuple[str, str]) -> None:
+    url, checkout = task
+    await aio.join(url, checkout)
+    Path(checkout, "schema.json").write_text(json.dumps(SCHEMA))
+    Path(checkout, "bucketlog.toml").write_text(f'[prefixes."{BUSY_AREA}/"]\nschema = "schema.json"\n')
+    async with aio.open(checkout, follow=False) as db:
+        await db.apply()
+        with contextlib.suppress(bucketlog.Forbidden):
+            await db.put(run_key("schema", 1), {})
+            raise RuntimeError("the schema let a wrong value through")
+
+
 def measure(harness: BenchHarness) -> None:
+    if harness.args.schema:
+        harness.seed()
+        with tempfile.TemporaryDirectory(dir=harness.folder) as checkout:
+            harness.call(_apply_schema, (harness.url, checkout))
     closed_loop.run(harness, checkouts(harness.options), act)
 
 
