@@ -110,7 +110,7 @@ class _Life:
         """Returns the changes that it wrote, and the seeded records that must be gone."""
         harness, args, checkout = self._harness, self._harness.args, self._checkout(CHORES)
         with self._phase("calm"):
-            time.sleep(args.seconds)
+            time.sleep(max(args.seconds, LEAST_KEEP_S + 1))  # so that a new store's records are old enough
         expired = Checksum(*harness.call(_sum_expiring, str(checkout), self._folder / CHORES / "cache"))
         self._notes["expired"], config = expired.count, checkout / "bucketlog.toml"
         config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{LEAST_KEEP_S}s"\n' for prefix in EXPIRING))
@@ -135,9 +135,9 @@ class _Life:
 
     @contextlib.contextmanager
     def _phase(self, name: str) -> Iterator[Phase]:
-        self._harness.say(name)
         yield (phase := Phase(name, time.monotonic()))
         phase.ended = time.monotonic()
+        self._harness.say(f"{name} took {phase.used or f'{phase.ended - phase.began:.0f} s'}")
         self._notes["phases"].append(phase)
 
     @contextlib.contextmanager
