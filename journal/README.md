@@ -150,6 +150,7 @@ commit ffa1e7e, in which every writer swaps `head` itself, and release 0.1.0 is 
 | **The fixes of 0.4.0** | | |
 | [One rule for whether a job's code may be running](code-that-may-run.md) | One rule for whether a job's code may still be running | |
 | [Figures of 0.3.0 on separate machines](figures-of-0.3.0.md) | What is known of runs whose account was lost | |
+| [The figures of 0.5.0](figures-of-0.5.0.md) | Every run: the first version, the peers, a schema and a large store | |
 | [Leaving a block when a signal's handler raises](leaving-a-block.md) | How a lease's block ends under a signal | |
 | [One line of writes](one-line-of-writes.md) | How overlapping writes keep their order and still share rounds | |
 | [One lineage for each call](one-lineage-for-each-call.md) | Why no call passes a rewind | |

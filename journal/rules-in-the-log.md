@@ -51,7 +51,7 @@ This is `sustained` in virtual time, with 500 near checkouts and three records i
 | The combiner's whole CPU for each commit, µs | 147, 119, 124 | 110, 121, 161 |
 | The judge's share | 7%, 10%, 10% | 16%, 15%, 15% |
 
-The totals are too noisy to compare. By the shares, a combiner that is bound by its CPU keeps about 93% of its rate. That is modelled: the real benchmark was not run with a schema.
+The totals are too noisy to compare. By the shares, a combiner that is bound by its CPU keeps about 93% of its rate. That is modelled. The [real benchmark](figures-of-0.5.0.md#a-schemas-cost) kept 98%.
 
 ## How it is checked
 

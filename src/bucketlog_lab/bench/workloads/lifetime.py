@@ -33,7 +33,6 @@ from bucketlog_lab.fleet import Link
 from bucketlog_lab.fleet.harness import SET_UP_TIMEOUT_S, count
 from bucketlog_lab.store import READ_ONLY_CLIENT
 
-EXPIRING = "tests/p00", "tests/p01"  # one seeded record in 160
 LEAST_KEEP_S = 10
 LOOK_S, IDLE_LOOKS = 0.01, 100
 CHORES, FOLLOWER = "chores", "follower"
@@ -54,7 +53,8 @@ class Saved(msgspec.Struct, array_like=True):
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--changes", type=count, default=1_000_000, help="before the snapshot (%(default)s)")
+    parser.add_argument("--expiring", default="tests/p00", help="a prefix (%(default)s, which has a record in 320)")
+    parser.add_argument("--changes", type=count, default=200_000, help="before the snapshot (%(default)s)")
     parser.add_argument("--writers", type=count, default=4, help="processes (%(default)s)")
     parser.add_argument("--gap-s", type=float, default=0.5, help="a writer's mean rest (%(default)s)")
     parser.add_argument("--seconds", type=count, default=15, help="of calm, first and last (%(default)s)")
@@ -111,9 +111,9 @@ class _Life:
         harness, args, checkout = self._harness, self._harness.args, self._checkout(CHORES)
         with self._phase("calm"):
             time.sleep(max(args.seconds, LEAST_KEEP_S + 1))  # so that a new store's records are old enough
-        expired = Checksum(*harness.call(_sum_expiring, str(checkout), self._folder / CHORES / "cache"))
+        expired = Checksum(*harness.call(_sum_up, (str(checkout), args.expiring), self._folder / CHORES / "cache"))
         self._notes["expired"], config = expired.count, checkout / "bucketlog.toml"
-        config.write_text("".join(f'[prefixes."{prefix}"]\nkeep = "{LEAST_KEEP_S}s"\n' for prefix in EXPIRING))
+        config.write_text(f'[prefixes."{args.expiring}"]\nkeep = "{LEAST_KEEP_S}s"\n')
         self._command(CHORES, "apply", "--yes")
         self._chore("expiry", "gc", "--by-dates", "--yes")
         config.write_text("")
@@ -161,7 +161,7 @@ class _Life:
 
     def _start_cold(self, rng: random.Random) -> float:
         records = (self._seed.record(rng.randrange(self._seed.records)) for _ in itertools.count())
-        key, value = next(record for record in records if not record[0].startswith(EXPIRING))
+        key, value = next(record for record in records if not record[0].startswith(self._harness.args.expiring))
         words = "read", self._harness.url, key, "", self._checkout("cold"), "--on-demand"
         used = run_measured([self._harness.args.python, "-P", cold_client.__file__, *words], self._environ("cold"))
         shutil.rmtree(self._folder / "cold")
@@ -181,13 +181,12 @@ class _Life:
         return run_measured([self._harness.command, "-C", self._checkout(machine), *words], self._environ(machine))
 
 
-async def _sum_expiring(_: Link, checkout: str) -> Checksum:
-    expiring = Checksum()
+async def _sum_up(_: Link, task: tuple[str, str]) -> Checksum:
+    (checkout, prefix), total = task, Checksum()
     async with aio.open(checkout, follow=False) as db:
-        for prefix in EXPIRING:
-            for record in await db.scan(prefix):
-                expiring.add(record.key, record.value)
-    return expiring
+        for record in await db.scan(prefix):
+            total.add(record.key, record.value)
+    return total
 
 
 async def _write(link: Link, task: tuple[str, str, str, int, float, bool]) -> tuple[Checksum, list[Saved]]:
