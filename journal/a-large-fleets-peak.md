@@ -5,12 +5,12 @@
 In [the whole fleet](where-the-time-goes.md#what-binds-it-in-order), a peak's commits showed after 10.6 s at p99, and the bucket refused 62% of 14,500 reads a second. Channels had doubled the usual wait for a save, `head` was 2.1 MB,
 and the bucket was overloaded again long after the peak. Nobody had tried losing the combiner in a peak.
 
-Every figure here is modelled. *Virtual* ones are of 1% of the fleet, where one unlucky laptop counts a hundred times, so a peak's p99 varies by a second between like runs. We tagged each read of `head` with its caller and its cause.
-The *queue* is a model of 5,000 machines and a token bucket, with no product code. The one real run on 1% gave the sizes of `head`. A real pair at 2% was abandoned, since the host's load was over 300.
+*Virtual* figures are of 1% of the fleet, where one unlucky laptop counts a hundred times, so a peak's p99 varies by a second between like runs. We tagged each read of `head` with its caller and its cause.
+The *queue* is a model of 5,000 machines and a token bucket, with no product code. [Real processes](#real-processes) ran only as scale models.
 
 ## Together
 
-`python -m bucketlog_lab.virtual_peaks 0.01 SEED [lose]`, with seeds 1 to 3. A p99 is the worst site's, in seconds.
+`python -m bucketlog_lab.virtual_peaks 0.01 SEED [lose]`, with seeds 1 to 3. A p99 is the worst site's, in seconds. In these runs, machines with one checkout also checked their own rounds, which was then taken back.
 
 | | Before | After |
 |---|---|---|
@@ -27,6 +27,21 @@ So commits show within 3 s again about 4 s after a peak, whether or not the comb
 [scale-01](bugs/scale-01-a-hundred-answers-a-round.md) and a combiner short of cores were part.
 
 When 5,600 runners begin at once (`virtual_storms 0.02`, seeds 0 and 1), others' p99 went from 6.2 and 8.3 s to 4.6 and 4.3. With 600 cold starts it went from 3.1 and 3.3 to 3.4 and 2.4.
+
+## Real processes
+
+Each is one run of `bench large-fleet --large-records --seed 7103`, of 39 to 120 s, on a host that others shared and that the peak nearly filled. **They differ in share and length, so they confirm no gain in a peak.** A pair of like runs was abandoned, since the host's load was over 300.
+Every answer was right. Ten stand-ins make most commits, and do not ask for answers.
+
+| Seconds, p50; p99 | Before, 1% | After, 1% | 2% | 1%, machines lost | 2%, machines lost |
+|---|---|---|---|---|---|
+| Visible p99, outside the peak | 2.37 | 2.13 | 2.08 | 2.15 | 2.10, and 2.00 in calm |
+| Visible, the peak's commits | 3.8; 8.6 | 1.8; 6.6 | 1.7; 6.0 | 3.0; **10.8** | 5.1; 8.0 |
+| Saved, in the peak | 5.0; 7.8 | 2.5; 5.5 | 1.8; 4.2 | 3.0; 6.0 | 4.8; 6.2 |
+| Within 3 s again, after the peak | | 4 | 2 | **Not in the 11 s that were left** | 4 |
+
+In the last, a write was saved after 0.44 s at the median in calm, and the modelled bill was $14,400. Its combiner was not among the lost, and we did not trace why the peak's commits waited 4.7 s for their round.
+In the one before, the combiner was lost. Its deputy had only just been named and had not heard, so another writer took over after 1.8 s. In both, a far laptop showed nothing for 10 to 15 s, which we did not trace either.
 
 ## Hearing a verdict
 
@@ -97,6 +112,9 @@ The transcripts of writers and pollers are unchanged. The reference fleet's benc
 
 ## Still missed
 
+- **A peak's p99 is 6 s or more on real processes,** where the aim is 4. The combiner kept up in the second run, whose rounds we traced, but the bucket went on refusing reads for seconds.
+- **Throw-away runners read the index and tables about 750 times a second in calm, and 1,600 in a peak and just after it,** by a trace of the third run. Nearly half are of the index, for a move to a newer snapshot, and we guess that the peak's batch fills their tails.
+  That move could wait while `head` tells of an overload, as a full checkout's compaction does. It was not built.
 - In calm the p99 is 2.0 s in the office, which is the pace and one commit. A larger budget would leave a peak less room.
 - Most of the bill's miss is transfer, which nothing here lowers.
 - In a peak each runner's machine downloads the sections' growth, about 1.4 MB. Beside the bucket that is cheaper than two more requests.

@@ -124,7 +124,7 @@ So the start and the peak are partly the test's limit: the combiner waited for a
 **[storm-01](bugs/storm-01-all-runners-at-once.md) is only partly fixed.** While runners start, the log is slow for 10 s where it was for 20, and a write's p99 is 13 s where it was about 23. As they leave it keeps going, with no gap over 1.1 s and one change of combiner.
 But a leaver's last request came after 21 s at the median, and 37 at most. The earlier fleet was nearly silent after 20. The harness also reopens every laptop and removes the channel then, so that is not the leavers' cost alone.
 
-**Untraced:** one throw-away runner showed nothing for 77 s from the peak on, and sent no request for 38 of them, while its two neighbours kept up. The next worst was 26 s. It may have been held in a `get`, or by the harness.
+**Untraced:** one throw-away runner showed nothing for 77 s from the peak on, and sent no request for 38 of them, while its two neighbours kept up. The next worst was 26 s. It may have been held in a `get`, or by the harness, or by [crest-02](bugs/crest-02-retry-left-to-a-neighbour.md). [A later entry](a-large-fleets-peak.md) takes up rows 1, 4, 5 and 7.
 
 *Mistakes:* an earlier try had no fronts, and the store's one machine dropped connections, which wasted 31 core-hours. This time all the hosts idled for over a minute while the first audited the run and deleted the census's markers one by one.
 

@@ -1,7 +1,7 @@
 """What a process does when a bucket that its fleet can overload refuses it. There is no I/O here.
 
 S3 has no priorities: it refuses a share of all requests, so whoever tries again soonest is served. The log needs only
-its combiner to get through, and the leases only their few watchers, so those insist. Any other process gives way, by
+its combiner and deputy to get through, and the leases only their few watchers, so those insist. Any other gives way, by
 the share of its own requests that were refused: it pauses after each refusal, and after many it spaces out its reads
 too. The longest pause is two of the store's paces, in each of which the bucket can answer every machine once.
 See journal/storms.md.
