@@ -50,4 +50,6 @@ A poll that brings nothing pays nothing, and no request is added. A checkout tha
 
 ## What it leaves
 
-A recovery's restore proves no claim that arrives while it runs. Nor can a repair see whole rounds that a neighbour appends to a state which the repair cannot read.
+A tester, a model, found three more holes by reading, all now closed: a later write [replaced an owed round](bugs/hasp-01-later-write-hides-an-owed-round.md) that thin rounds had passed,
+and neither [a repair](bugs/hasp-02-rounds-gained-during-a-repair.md) nor [a recovery](bugs/hasp-03-rounds-gained-during-a-recovery.md) proved what a neighbour showed meanwhile.
+A repair cannot swap a state that it cannot read, so [an instant is left](bugs/hasp-04-append-as-a-repair-switches.md) there.

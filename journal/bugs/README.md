@@ -280,6 +280,9 @@ Add a new bug at the end of its mechanism's table.
 | [hemlock-01](hemlock-01-rounds-gained-during-a-restore.md) | a restore drops lost rounds that its checkout gained after the last check | fixed |
 | [latch-01](latch-01-own-round-passed-by-a-neighbour.md) | a write is called saved after a neighbour has passed its round in another history | fixed |
 | [hasp-01](hasp-01-later-write-hides-an-owed-round.md) | a narrow checkout's next write hides a lost one that thin rounds have passed | fixed |
+| [hasp-02](hasp-02-rounds-gained-during-a-repair.md) | a repair drops lost rounds that a neighbour appends to the damaged state | fixed |
+| [hasp-03](hasp-03-rounds-gained-during-a-recovery.md) | a recovery leaps over lost rounds that a neighbour shows meanwhile | fixed |
+| [hasp-04](hasp-04-append-as-a-repair-switches.md) | a repair drops a lost round that is appended just as it replaces the damaged state | open |
 
 ## The local copy, its folder and the machine's cache
 

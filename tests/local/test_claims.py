@@ -63,8 +63,9 @@ def show_thin(local):
 
 
 def show_whole(local):
-    append(local, LOST)
-    return local.has_reached(LOST.position)
+    """Short of the mover's goal, since two rounds of one number are compared in any case."""
+    append(local, lost := history(2, 1))
+    return local.has_reached(lost.position)
 
 
 @pytest.mark.parametrize("claim", [owe, show_thin, show_whole])

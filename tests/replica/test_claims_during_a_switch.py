@@ -5,10 +5,10 @@ from functools import partial
 
 import pytest
 from support.narrow_stores import OWN, busy_store, regrow_and_stall_a_restore
-from support.stalled_restores import RESTORING, any_copy, stall_a_restore
+from support.stalled_restores import RESTORING, any_copy, damage_the_state, stall_a_restore
 from support.waiting import until_async
 
-from bucketlog import Diverged
+from bucketlog import Diverged, aio
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol import names
 from bucketlog_lab.simulation import virtual
@@ -46,6 +46,38 @@ async def test_whole_rounds_that_a_neighbour_shows_during_the_switch_are_checked
         await show_lost()
         may_switch.set()
         await require_divergence(node, "lost")
+
+
+@any_copy
+@pytest.mark.parametrize("regrown_rounds", [40, 0])
+@virtual
+async def test_rounds_that_a_neighbour_appends_to_a_state_that_a_repair_cannot_read_are_checked(
+    joining, regrown_rounds
+):
+    with World(tuning=RESTORING) as world:
+        node, hold, show_lost = await stall_a_restore(world, joining, damage_the_state, regrown_rounds)
+        await show_lost()
+        world.bucket.heal(hold)
+        await require_divergence(node, "lost")
+
+
+@virtual
+async def test_a_recovery_does_not_leap_over_rounds_that_a_neighbour_shows_meanwhile():
+    async def lose_head(node, writer):
+        await writer.run(writer.db.gc(keep_history=0))
+        del world.bucket.objects[names.HEAD]
+        return aio.recover(node.machine.path, environment=node.env, bucket=node.bucket)
+
+    with World(tuning=RESTORING) as world:
+        node, hold, show_lost = await stall_a_restore(world, {}, lose_head)
+        world.bucket.heal(hold)
+        may_switch = await stop_at_the_switch(node)
+        await show_lost()
+        may_switch.set()
+        await asyncio.sleep(30)
+        await (later := node.machine.new_node()).run(later.open(follow=False, max_staleness=None))
+        assert (await later.run(later.db.get("lost"))).exists
+        assert names.HEAD not in world.bucket.objects
 
 
 @pytest.mark.parametrize("by_layer", [False, True])

@@ -73,10 +73,12 @@ class Rebuilder:
     async def apply(self, frames: list[Frame]) -> None:
         await self._replica.catch_up.apply(frames, self._replica.store_id, confirmation=None)
 
-    async def restore(self, head: Head) -> None:
+    async def restore(self, head: Head, proved: Position | None) -> None:
+        """`proved` is in its log. Without one, it passes whatever the checkout has shown or saved."""
         from bucketlog.replica.restore import restore
 
-        await restore(self._client, self._local, head, confirmation=None)
+        proof = self._replica.proof_in(head, proved) if proved else None
+        await restore(self._client, self._local, head, confirmation=None, proof=proof)
 
     async def restore_on_demand(self, head: Head) -> None:
         await self._replica.catch_up.rebuild(head, keep=())
@@ -92,7 +94,8 @@ class Rebuilder:
         if layers := (await read_numbered_manifest(self._client, snapshot)).layers:
             stage = await self._client.env.offload(partial(StagedCopy.of_live_copy, self._local))
             plan = Plan(stage, [Overlay(stage.position.round, layers[-1].tables, stage.position, is_reset=True)])
-        await restore(self._client, self._local, head, confirmation=None, plan=plan)
+        proof = self._replica.proof_in(head, self._local.files.state().position)
+        await restore(self._client, self._local, head, confirmation=None, plan=plan, proof=proof)
 
     async def keep_copy(self) -> None:
         """Saves the local copy, before a recovery replaces records that it cannot compare with the log."""

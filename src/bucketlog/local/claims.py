@@ -52,7 +52,17 @@ class Claims:
         if state and state.has_thin and state.keep is not None:
             with suppress(Corrupt):  # then nobody can append
                 self._files.thin.interrupt()
-        return self.on_the_way(state, goal)
+        claims = self.on_the_way(state, goal)
+        return claims if state else [*claims, *self._in_unreadable_state(goal)]
+
+    def _in_unreadable_state(self, goal: Position) -> list[Claim]:
+        """A process that read the file before it was damaged goes on appending. A round beyond the goal is owed."""
+        if (reached := self._files.database.furthest_stated()) is None or reached == goal:
+            return []
+        if reached.round <= goal.round:
+            return [reached]
+        self._owed.add(reached.round, reached.chain, must_stay=lambda owed: owed.round > goal.round)
+        return []
 
     def on_the_way(self, state: CopyState | None, goal: Position) -> list[Claim]:
         """Those that a copy would pass in going there. It has no state if it is new, or that is unreadable."""

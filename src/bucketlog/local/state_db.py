@@ -111,15 +111,16 @@ class StateDb:
         return self._file.contents()
 
     def furthest_position(self) -> Position | None:
-        """Slow. Each state has a checksum of its own, so even a damaged file shows how far the copy had come.
+        """Slow. If no state is left, the tables show how far they reach."""
+        return self.furthest_stated() or max(sealed_positions(self._folder), key=lambda at: at.round, default=None)
 
-        If none is left, the tables show how far they reach.
-        """
+    def furthest_stated(self) -> Position | None:
+        """Slow. Each state has a checksum of its own, so even a damaged file shows how far the copy has come."""
         contents = []
         for path in self.path, self._sqlite, self._sqlite.with_suffix(".db-wal"):
             with suppress(OSError):
                 contents.append(path.read_bytes())
-        return _furthest(contents) or max(sealed_positions(self._folder), key=lambda at: at.round, default=None)
+        return _furthest(contents)
 
     def restart(self, expected: CopyState | None, state: CopyState, added: Rounds, *, may_replace: bool) -> bool:
         """A `swap` that forgets every round. With `may_replace`, a file with no sound position is replaced whole.

@@ -26,7 +26,7 @@ def switch_to(
     """`rounds` end at the new state's position. False if the live copy has moved on, and cannot be replaced.
 
     A copy on demand takes the place only of one that keeps the same prefixes, or those that it `replaces`.
-    Raises `Unproved` if it would pass any claim but those that are `proved`. A recovery gives None.
+    Raises `Unproved` if it would pass any claim but those that are `proved`. With None, it passes any.
     """
     database, position, boot_id = local.files.database, built.position, local.env.boot_id()
     while True:

@@ -310,7 +310,7 @@ class Salvage:
             async with self._unless_lost(bridge.index.snapshots[-1].key, bridge.position.round):
                 held = checkout.position
                 await checkout.rebuilder.keep_copy()
-                await checkout.rebuilder.restore(self._at_its_source(bridge))
+                await checkout.rebuilder.restore(self._at_its_source(bridge), proved=None)
                 if checkout.position != held:
                     self.set_aside = held
                     self.ancestry.start_again(checkout)
@@ -348,7 +348,7 @@ class Salvage:
         try:
             if not (await checkout.is_proven_prefix(held, head) or await self._is_proven_by_origin(head)):
                 return False
-            await checkout.rebuilder.restore(self._at_its_source(head))
+            await checkout.rebuilder.restore(self._at_its_source(head), proved=held)
         except Diverged:
             return False
         self.ancestry.add(checkout.position, checkout.local.recent_frames())

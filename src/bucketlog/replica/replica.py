@@ -407,6 +407,10 @@ class Replica:
             self.applying -= 1
             self._client.refusals.showing -= found.step is Step.APPLY
 
+    def proof_in(self, head: Head, proved: Position) -> Proof:
+        """For a restore to a `head` that no poll has given."""
+        return Proof(partial(self._require_claim, Finding(Step.CATCH_UP, head.header(), head.frames, head)), [proved])
+
     async def _require_claim(self, found: Finding, claim: Claim) -> None:
         await (self._require_owed(found, claim) if isinstance(claim, Owed) else self._require_shown(found, claim))
 

@@ -72,7 +72,7 @@ async def switch(
     proof: Proof | None,
     release: Callable[[], None],
 ) -> None:
-    """The last steps of any restore. Only a recovery, or one that passes no round, has no `proof`."""
+    """The last steps of any restore. Only one that sets the copy aside, or passes no round, has no `proof`."""
     offload = client.env.offload
     if before_switching:
         await before_switching()
