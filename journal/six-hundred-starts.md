@@ -32,7 +32,7 @@ Reads are spaced out only beyond those three. A refused post still means the lon
 
 | Change | Saves each start, by itself | Costs |
 |---|---|---|
-| The traits are listed beside `head`, and read once after it. They were read before it too, and a refusal of the last read threw all three away. | 1 read in calm, and up to 3 answered ones in the traces of a storm | The probes wait for that read. A far join that needs only a manifest may take one more trip, which was not measured. |
+| The traits are listed beside `head`, and read once after it. They were read before it too, and a refusal of the last read threw all three away. | 1 read in calm, and up to 3 answered ones in the traces of a storm | The probes wait for that read. A far join that needs only a manifest takes one more trip. |
 | The first read is of the last 768 KiB of `head`. Its trailer says where the sections end. | 0.8 MB of 1.6, and more with longer sections | A second request if the rounds are longer than that, as just after a peak |
 | A machine downloads a manifest in pieces once | 0.64 reads and 0.1 to 0.2 MB where 2.8 join together, by arithmetic | |
 | A table of up to 1 MiB with kept system records at both ends is fetched whole | 4 reads of 5, and two steps, where the manifest has no copy of it | Jobs' own records in between, if the snapshot lists no live records |
@@ -57,6 +57,15 @@ The traits' evidence is what it was: a listing and a read must both find none, a
 
 An earlier run of the old code, at a load of 100, took 8.6 and 12.1 s for the 600, and its peak's p99 was 8.2. So the peak's figure varies by more than this difference.
 At loads of 150 to 380 the combiner lacked a core, and both versions fell into a lasting overload. Side by side, the 600 then took 36 s before and 14 after. One run of the new code alone ended with `Unavailable`.
+
+**A lone start** is no quicker. `cold-start --hours 1 --only read write --seed 1` ran twice for each version, in turn, at a load of about 90. Times are medians of five.
+
+| Seconds | Before | After | Requests |
+|---|---|---|---|
+| Join and read | 0.79, 0.74 | 0.61, **1.28** | 12 to 10 or 11 |
+| Join and write | 0.98, 0.92 | 0.86, **1.08** | 21 to 19 or 20 |
+| Join and read, at 200 ms | 2.06, 2.14 | 2.04, **2.51** | 13 or 14 to 12 |
+| Join and write, at 200 ms | 2.53, 2.52 | **2.68, 2.69** | 24 to 23 |
 
 **In virtual time,** at 2%, with four storms of 12 starts on each of two seeds. That store has no layers or sections, so only the traits' change applies there.
 
