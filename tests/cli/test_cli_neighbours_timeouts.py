@@ -53,7 +53,7 @@ async def block(job):
     open("end", "w").close()
 
 async def main():
-    functions = {"thread": thread, "ended": ended, "held_up": held_up}
+    functions = {"thread": thread, "ended": ended, "held_up": held_up, "wrapped": lambda job: held_up(job)}
     jobs = {name: JobDefinition(function=function, timeout=12) for name, function in functions.items()}
     script = "touch one; until [ -e end ]; do sleep 0.1; done"
     jobs["command"] = JobDefinition(command=["sh", "-c", script], timeout=12)
@@ -92,6 +92,7 @@ def test_time_with_a_blocked_loop_counts_only_to_the_timeouts_of_jobs_that_ran_o
     assert printed.strip() == outcome, errors
 
 
-def test_a_sole_async_job_is_not_timed_out_for_a_task_of_the_program_that_blocks_the_loop(cli):
-    printed, errors = blocked_for(25, cli, "held_up", "the program")
+@pytest.mark.parametrize("kind", ["held_up", "wrapped"])
+def test_a_sole_async_job_is_not_timed_out_for_a_task_of_the_program_that_blocks_the_loop(cli, kind):
+    printed, errors = blocked_for(25, cli, kind, "the program")
     assert printed.strip() == b"done", errors

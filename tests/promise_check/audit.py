@@ -84,10 +84,13 @@ class Audit:
             for number, *entry in call["answer"]["commits"]:
                 self.require(self.log.setdefault(number, entry) == entry, "two orders", number)
         self.require(sorted(self.log) == list(range(1, len(self.log) + 1)), "gap in the log")
+        written = collections.defaultdict(set)
         for number, (_, message, _, changes) in sorted(self.log.items()):
             if message in self.writes:
                 write = self.writes[message]  # a revert goes on in steps if it meets other writers
-                self.require(message not in self.landed or write["op"] == "revert", "applied twice", write)
+                is_next_step = write["op"] == "revert" and written[message].isdisjoint(changes)
+                self.require(message not in self.landed or is_next_step, "applied twice", write)
+                written[message].update(changes)
                 self.landed[message] = number
             else:
                 self.require(not changes, "invented write", number, changes)

@@ -107,6 +107,14 @@ def revert_that_stops_short(record):
     return "revert left damage"
 
 
+def revert_repeats_a_step(record):
+    id, commits = record.answered("revert")["id"], record.logged("commits")
+    step, last = next(it for it in commits if it[2] == id), max(commits, key=lambda it: it[0])
+    log = next(call for call in record.calls if call["op"] == "log" and "answer" in call)
+    log["answer"]["commits"].append([last[0] + 1, last[1], *step[2:]])
+    return "applied twice"
+
+
 def second_hook(record):
     record.jobs.append(record.job(lambda job: job["is_hook"]) | {"id": "second"})
     return "not one hook for a failure"
@@ -169,6 +177,7 @@ LIES = [
     wrong_bytes,
     revert_of_the_innocent,
     revert_that_stops_short,
+    revert_repeats_a_step,
     second_hook,
     missing_hook,
     superseded_job_starts,

@@ -217,6 +217,14 @@ def test_only_the_disputed_rounds_of_a_later_recovery_make_a_copy_diverge():
             divergence.require_ancestor(at(round), head)
 
 
+def test_a_copy_with_a_rival_of_a_recoverys_last_commit_is_not_said_to_have_later_ones():
+    fork = replace(START, round=2, commit=2)
+    recovery = Lineage(b"2" * 8, fork, "recover")
+    head = replace(first_head(START), index=replace(EMPTY, lineages=[*EMPTY.lineages, recovery]))
+    with pytest.raises(Diverged, match="a different history up to its commit, 2"):
+        divergence.require_ancestor(replace(fork, digest=b"r" * len(fork.digest)), head)
+
+
 # A read of `head`
 
 

@@ -52,6 +52,8 @@ def require_ancestor(held: Position, head: Head) -> bool:
             return True
         is_past_fork = child is later[0] and child.fork and held.round >= child.fork.round
         is_disputed = child.disputed_rounds and child.disputed_rounds[0] <= held.round <= child.disputed_rounds[1]
+        if child.fork and is_past_fork and held.commit <= child.fork.commit:
+            raise other_history(held)
         if child.fork and (is_past_fork or is_disputed):
             raise diverged(
                 f"it is at commit {held.commit}, and a {child.cause} went on from "

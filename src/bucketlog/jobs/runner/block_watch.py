@@ -10,7 +10,8 @@ import math
 import os
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
 from typing import Any, Final
 
@@ -82,9 +83,15 @@ class BlockWatch:
                 due_at, stand_in = self._checkout.env.now() + left_s, self._stand_in(self._renewer, call)
                 self._post(self._renewer, call.id, Alarm(call.generation, heartbeat, due_at, stand_in))
 
-    def note_thread(self, id: str) -> None:
+    @contextmanager
+    def in_thread(self, id: str) -> Iterator[None]:
+        """The call may go on in the loop afterwards, if its function returns an awaitable."""
         with self._lock:
             self._in_threads.add(id)
+        try:
+            yield
+        finally:
+            self._in_threads.discard(id)  # with no lock, which a fork of the callable might find held
 
     def note_child(self, child: Child, grant: Grant) -> None:
         """Call it with each of the job's leases."""

@@ -268,10 +268,10 @@ class Executor:
 
     def _call_plainly(self, function: JobFunction, job: RunningJob, ending: Ending) -> Any:
         result, ending.is_thread_running = None, True
-        self.block_watch.note_thread(job.id)
         try:
-            result = function(job)
-            return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
+            with self.block_watch.in_thread(job.id):
+                result = function(job)
+                return asyncio.run(result) if self._async_in_threads and inspect.iscoroutine(result) else result
         finally:
             ending.is_thread_running = False
             if ending.straggler or self._async_in_threads or not inspect.isawaitable(result):
