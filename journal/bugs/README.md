@@ -378,6 +378,7 @@ Add a new bug at the end of its mechanism's table.
 | [crest-01](crest-01-laptops-post-twice.md) | in a large fleet, a narrow laptop posts every write twice | fixed |
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
 | [oath-01](oath-01-unlisted-needs-for-the-whole-log.md) | the manual leaves out four things that make a narrow checkout follow the whole log | fixed |
+| [gap-03](gap-03-laptops-keep-a-shared-link-full.md) | after an outage or a peak, laptops can keep their shared link full for minutes | open |
 
 ## The mirror
 
@@ -652,6 +653,7 @@ Add a new bug at the end of its mechanism's table.
 | [ci-14](ci-14-blocked-write-was-not-refused.md) | a blocked job's write was once not refused after a takeover | fixed |
 | [sound-03](sound-03-denial-hides-a-deleted-heartbeat.md) | where a missing key gives 403, a blocked job's write hangs after a takeover | fixed |
 | [blame-01](blame-01-sole-async-job-blamed-for-the-program.md) | a runner's only async job is timed out when the program blocks the loop | fixed |
+| [gap-01](gap-01-wrapped-async-job-blamed-for-the-program.md) | an async job behind a plain function is timed out when the program blocks the loop | fixed |
 
 ## Commands under a lease
 
@@ -1206,6 +1208,7 @@ Add a new bug at the end of its mechanism's table.
 | [twin-09](twin-09-neighbour-moves-a-recoverys-copy.md) | `recover` refuses over a round that its own checkout has | fixed |
 | [twin-10](twin-10-recovery-crashes-on-a-deleted-spare.md) | `recover` crashes if an object that it has listed is deleted | fixed |
 | [yew-03](yew-03-commands-never-finish-a-recovery.md) | commands never finish a killed recovery of a long log | fixed |
+| [gap-02](gap-02-rival-called-a-later-commit.md) | a checkout that read a rival round is told that it has later commits | fixed |
 
 ## Older releases and `upgrade`
 
