@@ -141,8 +141,9 @@ class Connection(asyncio.BufferedProtocol):
             self._is_slow = False
         if isinstance(received, Unknown):
             return received
-        received.body.truncate()
-        return Reply(received.status, received.headers, received.body.getvalue(), self._sent_at, self._received_at)
+        # No `truncate`: it raises while a profiler keeps the loop's frame, and with it a view of the body.
+        whole = received.body.getvalue()[: received.body.tell()]
+        return Reply(received.status, received.headers, whole, self._sent_at, self._received_at)
 
     def close(self, why: str = "the request was abandoned", is_timeout: bool = False) -> None:
         if not self._closed or self.parting:

@@ -33,9 +33,10 @@ def watch(actor: Actor, until: float) -> None:
 
 
 def _stacks() -> list[str]:
-    tasks = [list(_awaited(task.get_coro())) for task in asyncio.all_tasks()]
-    threads = [list(_callers(frame))[:_FRAMES_OF_A_THREAD][::-1] for frame in sys._current_frames().values()]
-    return sorted({" > ".join(map(_place, frames)) for frames in tasks + threads})
+    """No frame is put in a variable here, where it would keep this one and all its callers alive."""
+    tasks = [[*map(_place, _awaited(task.get_coro()))] for task in asyncio.all_tasks()]
+    threads = [[*map(_place, _callers(each))][:_FRAMES_OF_A_THREAD][::-1] for each in sys._current_frames().values()]
+    return sorted({" > ".join(places) for places in tasks + threads})
 
 
 def _awaited(coroutine: Any) -> Iterator[FrameType]:

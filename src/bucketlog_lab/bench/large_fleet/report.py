@@ -187,6 +187,9 @@ class FleetReport(Report):
 
     def add_jobs_and_checks(self) -> None:
         traces, run = self.results.traces, self.results.lead.run
+        self.problems += [
+            f"member {t.member} raised: ...{t.notes['raised'][-270:]}" for t in traces if "raised" in t.notes
+        ]
         moments = sorted((at, job) for trace in traces for job, at in trace.notes.get("started_at", {}).items())
         started_at = {job: at for at, job in reversed(moments)}
         for label, name, is_for_sample in (

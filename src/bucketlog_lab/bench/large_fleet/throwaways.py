@@ -1,5 +1,6 @@
 """Runners that start on an empty disk, read a few keys, commit, take jobs for some minutes, and leave."""
 
+import traceback
 from pathlib import Path
 from typing import Any
 
@@ -73,7 +74,7 @@ class Throwaways:
 
 async def _visit(link: Link, task: Any) -> Trace:
     role, url, visit, loss_at, is_lost = msgspec.convert(task, tuple[Role, str, Visit, float | None, bool])
-    actor, cold_start_s = Actor(role), None
+    actor = Actor(role)
     actor.trace.notes["unopened_mb"] = resident_mb()
     take_part(actor, THROWAWAY, [])
     if visit.arrives is None:
@@ -81,9 +82,18 @@ async def _visit(link: Link, task: Any) -> Trace:
     actor.start = await link.ask()
     if loss_at is not None and (visit.arrives or 0) < loss_at:
         loss.await_the_loss(actor, loss_at, is_lost)
+    try:
+        await _stay(actor, url, visit, role.seeded_records)
+    except Exception:  # it fails the run's report, and the thousands of other traces are kept
+        actor.trace.notes["raised"] = traceback.format_exc()
+    return actor.trace
+
+
+async def _stay(actor: Actor, url: str, visit: Visit, seeded_records: int) -> None:
+    cold_start_s = None
     if visit.arrives is not None:
         await actor.sleep_until(visit.arrives)
-        await _start(actor, url, role.seeded_records)
+        await _start(actor, url, seeded_records)
         cold_start_s = actor.now() - actor.start - visit.arrives
     stay = actor.trace.notes["stay"] = Stay(cold_start_s, visit.is_together, actor.now() - actor.start, visit.leaves)
     runner = Runner(actor, job_name(actor.run, is_for_sample=True))
@@ -92,7 +102,6 @@ async def _visit(link: Link, task: Any) -> Trace:
     stay.left = actor.now() - actor.start
     await runner.finish()
     await actor.leave()
-    return actor.trace
 
 
 async def _start(actor: Actor, url: str, seeded_records: int) -> None:
