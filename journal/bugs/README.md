@@ -479,6 +479,7 @@ Add a new bug at the end of its mechanism's table.
 | [sluice-01](sluice-01-copies-of-an-upload-fill-the-link.md) | behind a proxy, an upload's own earlier tries can make it fail | open |
 | [kauri-05](kauri-05-backup-times-out-on-a-slow-link.md) | on a slow link, `backup` fails with a timeout | open |
 | [olive-04](olive-04-serial-server-is-taken-for-stalled.md) | a server that stores one PUT at a time, slowly, is taken for stalled | open |
+| [vast-01](vast-01-a-held-view-of-a-body.md) | a large read raises `BufferError` while a profiler keeps the event loop's frame | fixed |
 
 ## Fencing
 

@@ -8,6 +8,7 @@ import time
 import pytest
 from support.scripted_server import KEYS, refusal, reply
 
+from bucketlog.bucket.http.connections import Connection
 from bucketlog.bucket.interface import CREATE, Deleted, Fetched, Hint, Listed, NotModified, Page, Stored
 from bucketlog.environment import Environment
 
@@ -94,6 +95,13 @@ async def test_replies_split_anywhere_share_one_connection(scripted):
 async def test_a_large_body_cut_short_is_not_padded(scripted):
     bucket, _ = scripted(then_hang_up(reply(body=b"x" * 999_999, etag=ETAG, content_length=1_000_000)))
     assert (await bucket.get("k", **WAIT)).hint is Hint.FAILED
+
+
+async def test_a_large_body_arrives_while_a_profiler_keeps_the_loops_views_of_it(scripted, monkeypatch):
+    kept, honest, body = [], Connection.get_buffer, bytes(range(256)) * 10_000
+    monkeypatch.setattr(Connection, "get_buffer", lambda *arguments: kept.append(honest(*arguments)) or kept[-1])
+    bucket, _ = scripted(reply(body=body, etag=ETAG))
+    assert (await bucket.get("k", **WAIT)).body == body
 
 
 async def test_a_304_may_announce_the_objects_length(scripted):
