@@ -53,3 +53,17 @@ A poll that brings nothing pays nothing, and no request is added. A checkout tha
 A tester, a model, found three more holes by reading, all now closed: a later write [replaced an owed round](bugs/hasp-01-later-write-hides-an-owed-round.md) that thin rounds had passed,
 and neither [a repair](bugs/hasp-02-rounds-gained-during-a-repair.md) nor [a recovery](bugs/hasp-03-rounds-gained-during-a-recovery.md) proved what a neighbour showed meanwhile.
 A repair cannot swap a state that it cannot read, so [an instant is left](bugs/hasp-04-append-as-a-repair-switches.md) there.
+
+## On real processes
+
+The same tester ran three or four checkouts of four processes each: full, on demand and narrow. Processes stopped themselves at random lines of an append, a switch or an answer, and were then woken or killed.
+Each scan had to hold every record that its checkout had shown or saved. All runs but one had shrunken sizes and intervals. The scripts are not in the repository.
+
+| Runs | What happened | Result |
+|---|---|---|
+| No rollback, on the test store and MinIO | 1,743 pauses, 547 kills, 9 full disks, damage 14 times, and `passing` set too high 3 times. Narrow checkouts met 10 recoveries, 10 moves and 10 erasures, some with a mirror. | 36,324 scans and 13,943 saved writes, with no wrong answer, `Diverged` or hang |
+| One process left stopped for 12 s, 30 times | It was somewhere in those steps. | No call of a neighbour failed, or took over 0.6 s. Narrow ones stayed narrow. |
+| 39 rollbacks, with stops at random | Of 145 checkouts that met one, 99 diverged. | No wrong answer, but 13 such rollbacks did not show hemlock-01 in the code before this rule either. |
+| 29 aimed rollbacks | One process was stopped with an old reply, and woke while another was stopped in its switch, if that restored. | No wrong answer in 108 checkouts. The code before this rule gave them in 4 of 32. |
+
+Checkouts of 0.4.0, and ones that two users share, worked by the command. A disk was not made read-only under running processes, since it cannot be remounted then. The holes above were shown only in virtual time.
