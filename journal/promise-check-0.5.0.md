@@ -60,8 +60,9 @@ they came back on the same disk 147 times, an old one 92, an empty one 103, a cl
 The recorder of 0.3.0, which is not in the repository, deleted `head` or put it back under eight clients, to try the confirmation of writes. It ran once each on the test store, with a mirror, and on MinIO.
 Through nine recoveries, all 774 saved writes were kept, and none of 430 refused ones.
 
-In the run with a mirror, five checkouts ended as diverged, which that recorder counts as a fault. By their errors and reads, each had made, read or built on an unsaved round that stopped the store,
-which [the manual allows](../docs/recovery.md) on Amazon S3. That was not traced further.
+In the run with a mirror, five checkouts ended as diverged, which that recorder counts as a fault. [The manual allows that](../docs/recovery.md) on Amazon S3, and a second model traced each by its offline export.
+Three held one write that the store lacks, as their commit 2. The other two held another, as the first commit after a recovery. Both writes were made on a `head` that had been put back,
+met a rival's spare, and ended as unknown. Every other write in the five copies was kept. The message that two of them got was wrong: [gap-02](bugs/gap-02-rival-called-a-later-commit.md).
 
 ## The checker can fail
 
@@ -86,11 +87,37 @@ at random, so that a retry or an earlier try could get each. Now every file fail
 | `supersede` left a job `lost` | The manual said that it cancels lost jobs. One whose hook was submitted can never finish, and stays. The judge now allows that, if it ended first and never starts again. |
 | With `timeout=3`, 130 laptops and a heavy log, nearly half of all writes ended unknown, and the laptops never became narrow | The workload's, on an overloaded host: each `outcome` makes a laptop follow the whole log for a minute. That record broke no rule. The peaks now use the default timeout, a lighter log and fewer kinds of fault. |
 
+## A second look
+
+Another model reviewed the three changes to the checker, and tried some of what it left out. It found no loss and no wrong read.
+
+| Change | Verdict |
+|---|---|
+| A revert in steps | Right, but it also let a step land twice. The steps must now write different keys, and a 23rd lie tests that. Six recorded storms pass, but they have only seven reverts between them. |
+| A `lost` job that stays | Right, and as strict. Its record must have last changed before the superseding commit, and a hook's submission changes it. |
+| The lighter peaks | Weaker: no write ends unknown, so no narrow crowd ever settles one. They hid no wrong answer. |
+
+The peaks ran twice more with `timeout=3` and every kind of fault, and broke no rule. With the light log, 2 writes ended unknown. With the heavy one, 117 of 2,431 did, all but one in a single peak. The laptops then followed the
+whole log, and saved their next writes. In the record that had failed, the first peak ended unknown before any `outcome`, and later peaks were saved while no laptop was narrow. So there, `outcome` kept laptops from being narrow,
+but did not cause the next failures. Those storms have no slow link, though. On one, lag does feed itself: [gap-03](bugs/gap-03-laptops-keep-a-shared-link-full.md).
+
+These ran on real processes, with scripts that are not in the repository:
+
+| Tried | Judged |
+|---|---|
+| 204 changes of a schema, 18 of the channels and 57 freezes, among 4,347 commits. Writers were killed and paused, and their PUTs held or late. One of the two runs had a mirror. | No change of 3,127 passed a rule. Each of 607 refusals had a cause, and 77 were of large commits or imports. 822 narrow reads were exact. |
+| `del` and `revert` with `force`, in those runs | None of 244 was refused by a rule, and 35 changes passed one. |
+| 168 reverts by field, in those runs | Each of 479 fields that they changed was damaged, and no damage was left unlisted. |
+| 285 jobs whose results have two files of up to 20 MB, through 29 kills of runners and 8 erasures | 20 attempts were lost. Each job saved one result, with the bytes of its last attempt. |
+| `retire` on MinIO, four times, with a 500 in place of a garbled file | Each saved write and file was in the new store or the export. |
+| Nine kinds of job and blocked loop | One was timed out wrongly: [gap-01](bugs/gap-01-wrapped-async-job-blamed-for-the-program.md). |
+| The testers' 172 scripts for earlier losses and wrong answers, at 947a2191 | 152 pass. The other 20 use what has since changed, and end in the same way at d1506d89. Of those, 13 pass once they are adapted, and 7 test what was removed. |
+
 ## Not checked
 
 - AWS, S3 Express, TLS, power cuts, wrong clocks, real networks and fleets of thousands.
 - Any promise of time or cost, such as how soon a write is decided or a starved combiner is replaced. They are only required to end.
 - That a job starts again only for its runner's fault, except in the race.
-- A change of schema or channels under load, `--force` past a rule, `revert --by-field`, a job's `submits`, files in a job's result, dependencies and schedules.
+- `rewind --force`, an import that makes a snapshot while rules change, a job's `submits`, dependencies and schedules.
 - Narrow checkouts beside a recovery, a move or an erasure, and `serve` on a narrow checkout or over a socket. Through Node, only `get`, `commit`, `outcome` and leases were used.
-- `retire` on MinIO or across servers.
+- `retire` across servers.
