@@ -25,4 +25,4 @@ Writes make it last. Four writes ended unknown in the office's outage, and settl
 
 Why it is open: It needs the same change as walnut-02, and a way to settle a write from answers alone.
 
-Test: None.
+Test: none, since the model takes minutes to run.
