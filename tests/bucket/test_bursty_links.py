@@ -45,7 +45,7 @@ async def test_a_swap_finds_its_own_upload_though_the_first_read_of_it_times_out
     class StillFull(BurstyLink):
         is_full = True
 
-        async def get(self, key, timeout_s):
+        async def get(self, key, timeout_s, unless_etag=None):
             if not self.is_full:
                 return await super().get(key, timeout_s)
             await asyncio.sleep(timeout_s)

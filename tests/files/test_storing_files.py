@@ -38,6 +38,7 @@ async def test_nobody_downloads_a_file_unasked():
         await put(a.db, "f", SECRET)
         await a.db.snapshot()
         await a.db.gc()
+        await b.db.sync()
         assert await b.db.get("f") and await (await world.start("c")).db.get("f")
         assert not [sent for sent in world.bucket.requests if sent.method == "GET" and sent.key.startswith(FILES)]
 

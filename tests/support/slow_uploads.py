@@ -42,7 +42,7 @@ class BurstyLink(ProxiedLink):
         reply = await super().put(key, body, replaces, timeout_s)
         return Unknown(Hint.RACED, "HTTP 412") if isinstance(reply, Stored) and key != SPOT_CHECK else reply
 
-    async def get(self, key, timeout_s):
+    async def get(self, key, timeout_s, unless_etag=None):
         self.downloads += 1
         for _ in range(20):
             await asyncio.sleep(min(2, timeout_s))
