@@ -101,6 +101,18 @@ The whole fleet had a storm or a peak every minute.
 A room of four times its need now shrinks after 15 s. By itself that made things far worse: runners' p99 was 18 s and 5.6 s in the spell in which they shrank. It had brought forward [an overload](bugs/crest-03-shrinking-sections-overload-the-bucket.md)
 that had always come a minute after a peak. With that fixed, the same two seeds gave 1.7 and 1.8 s, and nothing was refused. It may be what the whole fleet met late in its run, a minute after its 600 starts, but that was not traced.
 
+**Peaks that come again pay for it.** A review built heads for 8 slots at a pace of 1.6 s, with a peak of 2 s at twenty times the rate. These are three peaks after the first, with the old rule and then the new:
+
+| A peak every | Mean size of `head`, MB | Moves of each section a minute | Moves of the origin with no notice |
+|---|---|---|---|
+| 15 s | 1.07, 1.07 | 0, 0.4 | 0, 0 |
+| 20 s | 1.12, 1.05 | 0.2, 0.7 | 0, 0 |
+| 30 s | 1.13, 0.92 | 0.1, 3.4 | 0, 1 |
+| 45 s | 0.97, 0.85 | 0.3, 2.1 | 0, 2 |
+| 60 s | 0.98, 0.77 | 0, 1.7 | 0, 3 |
+
+No section ever failed a reader that was 3.2 s behind. But each move costs its followers a read, so a peak after 30 s now costs about what a first one does. No fleet was run under such peaks.
+
 Where reads are scarce, a crowd's rounds also stay in `head` for as long as any others, and each move of the origin is announced. They had stayed for 3 s, which is less than a follower's gap in a crowd.
 
 Storing sections beside `head` was not tried. It needs a second PUT for each round, and a way to order the two. Packing them tightly would save about 0.3 MB, or 4 ms of a swap at 80 MB/s.

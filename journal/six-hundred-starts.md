@@ -37,7 +37,7 @@ Reads are spaced out only beyond those three. A refused post still means the lon
 | A machine downloads a manifest in pieces once | 0.64 reads and 0.1 to 0.2 MB where 2.8 join together, by arithmetic | |
 | A table of up to 1 MiB with kept system records at both ends is fetched whole | 4 reads of 5, and two steps, where the manifest has no copy of it | Jobs' own records in between, if the snapshot lists no live records |
 
-The traits' evidence is what it was: a listing and a read must both find none, and the read must follow the store's creation.
+The traits' evidence is what it was: a listing and a read must both find none, and the read must follow the store's creation. A review found [a gap in that](bugs/plumb-02-listing-from-before-the-store.md).
 
 *Passed over:* reading the header first, and then the rest. It saves every byte of the sections, but costs each start a read, and reads are what is scarce.
 

@@ -172,6 +172,7 @@ Add a new bug at the end of its mechanism's table.
 | [fir-02](fir-02-needless-refusals-under-overload.md) | writes that would have been saved are refused as an overload | fixed |
 | [fir-03](fir-03-starved-combiner-counts-no-crowd.md) | a starved combiner takes its crowd for a calm log | fixed |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | partly fixed |
+| [plumb-03](plumb-03-near-commands-overwrite-a-far-ring.md) | near commands overwrite a far writer's ring several times in a row | open |
 
 ## Polling and catching up
 
@@ -445,6 +446,7 @@ Add a new bug at the end of its mechanism's table.
 | [quince-04](quince-04-former-key-still-comes-back.md) | a recovery can still take a former place's KMS key | fixed |
 | [leak-24](leak-24-backup-keeps-an-old-kms-key.md) | a backup keeps its objects under the store's old KMS key | fixed |
 | [blame-03](blame-03-slow-keys-make-an-alias-a-copy.md) | a slow look-up of keys makes a second name for the server look like a copy | fixed |
+| [plumb-02](plumb-02-listing-from-before-the-store.md) | a join that races `init` takes one false 404 for a store with no encryption | partly fixed |
 
 ## Requests, slow links and servers' quirks
 
@@ -480,6 +482,7 @@ Add a new bug at the end of its mechanism's table.
 | [kauri-05](kauri-05-backup-times-out-on-a-slow-link.md) | on a slow link, `backup` fails with a timeout | open |
 | [olive-04](olive-04-serial-server-is-taken-for-stalled.md) | a server that stores one PUT at a time, slowly, is taken for stalled | open |
 | [vast-01](vast-01-a-held-view-of-a-body.md) | a large read raises `BufferError` while a profiler keeps the event loop's frame | fixed |
+| [plumb-01](plumb-01-join-needs-a-suffix-range.md) | no join succeeds at a server that fails a request for an object's last bytes | fixed |
 
 ## Fencing
 
@@ -1427,3 +1430,4 @@ Add a new bug at the end of its mechanism's table.
 | [line-02](line-02-crash-hides-a-stop-from-the-checker.md) | the simulation forgot that a runner had been stopped, if it then crashed | fixed |
 | [tidy-01](tidy-01-a-plant-made-no-bug.md) | a planted bug no longer made a bug, so the search before a release failed | fixed |
 | [blame-02](blame-02-one-seed-of-far-writers.md) | the test of far writers fails by its seed | fixed |
+| [plumb-04](plumb-04-two-tests-of-waits-lose-their-scatter.md) | two tests of writers' waits fail by their seed, and are then run without scatter | fixed |

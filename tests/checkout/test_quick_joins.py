@@ -6,7 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 import pytest
+from support.early_joins import traits_of_an_early_join
 from support.narrow_stores import OWN, busy_store
+from support.scripted_server import ScriptedServer
+from support.suffix_ranges import QUIRKS, with_quirk
 from support.waiting import until
 
 import bucketlog
@@ -57,6 +60,22 @@ async def test_a_join_leaves_out_the_sections_of_a_long_head(reach, reads, monke
         assert store.bucket.count("GET", "head", node.name) == reads
         await node.run(node.open())
         await store.require_right(node)
+
+
+@pytest.mark.parametrize("quirk", QUIRKS)
+@pytest.mark.parametrize("is_long", [False, True])
+def test_a_join_needs_no_server_to_give_the_last_bytes_of_head(store, url, tmp_path, monkeypatch, quirk, is_long):
+    if is_long:
+        monkeypatch.setattr(finding, "_FIRST_READ_SHARE", 100 / Tuning().inline_max_bytes)
+    with ScriptedServer(with_quirk(store, quirk)) as server:
+        for variable in "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3":
+            monkeypatch.setenv(variable, server.endpoint)
+        bucketlog.init(url, tmp_path / "first")
+        with bucketlog.open(tmp_path / "first") as db:
+            db.put("k", 1)
+        bucketlog.join(url, tmp_path / "second")
+        with bucketlog.open(tmp_path / "second") as db:
+            assert db.get("k").value == 1
 
 
 @virtual
@@ -129,3 +148,8 @@ def test_a_store_that_is_newer_than_the_read_of_its_traits_is_not_taken_to_have_
     with bucketlog.open(tmp_path / "early") as db:
         db.put("k", 1)
     assert json.loads((tmp_path / "early/.bucketlog/traits").read_text())[1] == {"sse": "AES256"}
+
+
+@pytest.mark.parametrize("failure", ["missing", "internal", "outage"])
+def test_a_listing_from_before_the_store_does_not_confirm_a_false_404_for_its_traits(store, url, tmp_path, failure):
+    assert traits_of_an_early_join(store, url, tmp_path, failure) == {"sse": "AES256"}

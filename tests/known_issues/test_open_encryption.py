@@ -1,7 +1,8 @@
-"""Open bugs of the encryption of copies."""
+"""Open bugs of a store's encryption, and of its copies'."""
 
 import pytest
 from open_bugs import expect, open_bug
+from support.early_joins import traits_of_an_early_join
 
 import bucketlog
 from bucketlog_lab.store import Fault
@@ -17,3 +18,8 @@ def test_an_unencrypted_backup_that_refuses_the_stores_key_is_told_of_traits(sto
         with pytest.raises(bucketlog.Error) as refusal:
             db.backup(f"{url}/copy")
     expect("upload a `traits` object" in str(refusal.value), refusal.value)
+
+
+@open_bug("plumb-02")
+def test_a_throttled_join_that_races_init_survives_a_false_404_for_the_traits(store, url, tmp_path):
+    expect(traits_of_an_early_join(store, url, tmp_path, "slow_down") == {"sse": "AES256"}, "it noted no encryption")

@@ -298,6 +298,18 @@ def test_sections_grow_in_a_peak_and_shrink_some_seconds_after_it():
     assert after[120] > 2 * calm[-1] > after[-1]
 
 
+def test_a_room_that_a_mild_peak_left_stays_for_a_quiet_minute():
+    log = SectionedLog(declared={"teams": Channel(["teams/*/"], 1)})
+
+    def largest_room_after(rounds, commits):
+        for _ in range(rounds):
+            busy_round(log, commits)
+        return max(each.room for each in log.keeper._layouts[log.head.position.chain].sections)
+
+    in_the_peak = largest_room_after(100, 8)
+    assert largest_room_after(500, 4) == in_the_peak > largest_room_after(400, 4)
+
+
 def test_where_reads_are_scarce_the_rounds_move_down_only_after_notice():
     log = SectionedLog(declared={"teams": Channel(["teams/*/"], 8)})
     log.heads[0] = replace(log.head, pace_ms=1600)

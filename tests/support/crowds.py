@@ -1,6 +1,7 @@
 """Crowds of writers, and their combiner."""
 
 import asyncio
+from typing import NamedTuple
 
 from bucketlog.protocol import names
 from bucketlog.protocol.head import HeadBytes
@@ -53,6 +54,30 @@ def note_heads(world):
     heads = []
     world.bucket.on_write = lambda key, body: key == names.HEAD and heads.append(HeadBytes(body).header)
     return heads
+
+
+class Trip(NamedTuple):
+    method: str
+    key: str
+    sent_at: float
+    took_s: float
+
+    def is_of(self, method, key):
+        return (self.method, self.key) == (method, key)
+
+
+def note_trips(world, node):
+    """Its requests from now on, with the latency that the bucket draws for each."""
+    trips, draw = [], world.bucket.round_trip_s
+
+    def note(method):
+        sent, took_s = world.bucket.requests[-1], draw(method)
+        if sent.client == node.name:
+            trips.append(Trip(method, sent.key, sent.time, took_s))
+        return took_s
+
+    world.bucket.round_trip_s = note
+    return trips
 
 
 async def one_machines_crowd(world, count=10):

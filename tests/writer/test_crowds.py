@@ -10,6 +10,7 @@ from support.crowds import (
     front,
     leave_posts,
     note_heads,
+    note_trips,
     one_machines_crowd,
     s3_world,
     start_writers,
@@ -30,7 +31,7 @@ from bucketlog.tuning import Tuning
 from bucketlog.writer.inbox import listener
 from bucketlog.writer.policy import timing
 from bucketlog.writer.policy.vocabulary import InboxMode
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import true_time, virtual
 
 
 @virtual
@@ -74,11 +75,10 @@ async def test_a_machines_writers_do_not_race_one_another():
         assert world.bucket.count("PUT", names.HEAD) - swaps <= len(heads) + 2
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(20))
 @virtual
 async def test_a_neighbour_that_is_stopped_in_a_race_keeps_nobody_waiting(seed):
     with s3_world(seed=seed) as world:
-        world.bucket.has_scatter = False  # the limit leaves no room for one slow request
         stopped, other = await one_machines_crowd(world, 2)
         await asyncio.sleep(12)
         held = world.bucket.inject("hold", "PUT", names.HEAD, count=1)
@@ -86,7 +86,14 @@ async def test_a_neighbour_that_is_stopped_in_a_race_keeps_nobody_waiting(seed):
         while not any(sent.fault for sent in world.bucket.requests):
             await asyncio.sleep(0.005)
         stopped.pause()
-        await asyncio.wait_for(other.spawn(other.db.put("b", 1)), 0.5)
+        began_at, trips = true_time(), note_trips(world, other)
+        await asyncio.wait_for(other.spawn(other.db.put("b", 1)), 1)
+        [swap] = [trip for trip in trips if trip.is_of("PUT", names.HEAD)]
+        reads = [trip for trip in trips if trip.is_of("GET", names.HEAD) and trip.sent_at < swap.sent_at]
+        spare_s = max(trip.took_s for trip in trips if trip.key.startswith(names.LINEAGES))
+        # Besides a read, the swap and its spare: the neighbour's 0.3 s, and the longest pause after one lost race.
+        assert true_time() - began_at - reads[-1].took_s - swap.took_s - spare_s < 0.3 + 0.105
+        assert all(read.sent_at < began_at + 0.3 for read in reads[:-1])
         stopped.resume()
         world.bucket.heal(held)
 

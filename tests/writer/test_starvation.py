@@ -6,6 +6,7 @@ import json
 from contextlib import suppress
 
 import pytest
+from support.far_writers import DISTANCE_S, ten_far_writes
 from writer.timed_writers import keep_writing, s3_world, start, timed
 
 from bucketlog import Conflict, OutcomeUnknown, Unavailable
@@ -15,7 +16,7 @@ from bucketlog.protocol.documents import build_request
 from bucketlog.protocol.frames import attachment_writes
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.tuning import Tuning
-from bucketlog_lab.simulation import virtual
+from bucketlog_lab.simulation import run, virtual
 from bucketlog_lab.simulation.liveness import longest_wait
 from bucketlog_lab.simulation.loop import true_time
 
@@ -44,27 +45,18 @@ async def test_a_far_writer_beside_busy_near_ones(near_writers, pause_s, distanc
             assert await timed(far.db.put("far", n)) < (0.8 + 5 * distance_s) * 2
 
 
+def test_a_far_writer_beside_near_commands_that_each_write_once_and_end():
+    runs = [run(ten_far_writes(seed)) for seed in range(5)]
+    assert all(write.posted_first for writes in runs for write in writes[1:])  # its first shows that it loses races
+    waits = sorted(write.wait_s for writes in runs for write in writes)
+    assert median(waits) < 1.2  # a read, a post and a look
+    assert waits[-2] < 3 and waits[-1] < 3 + 12 * DISTANCE_S  # one in 400 takes over 3 s, which is plumb-03
+
+
 @pytest.mark.parametrize("seed", range(3))
-@virtual
-async def test_a_far_writer_beside_near_commands_that_each_write_once_and_end(seed):
-    with s3_world(seed=seed) as world:
-        world.bucket.has_scatter = False  # so that the bucket's draws do not decide its races
-        far = await start(world, "far", 0.2, follow=False)
-
-        async def run_commands(machine):
-            while True:
-                node = await world.start(machine, follow=False)
-                await node.run(node.db.put(machine, 1))
-                await node.run(node.db.close())
-
-        commands = [asyncio.create_task(run_commands(f"near{n}")) for n in range(2)]
-        waits = []
-        for n in range(10):
-            await asyncio.sleep(3)
-            waits.append(await timed(far.db.put("far", n)))
-        assert max(waits) < 2.5 and median(waits) < 1.5  # a read, a post and a look, with no lost swap first
-        for task in commands:
-            task.cancel()
+def test_a_far_writer_beside_near_commands_at_median_latencies(seed):
+    waits = [write.wait_s for write in run(ten_far_writes(seed, has_scatter=False))]
+    assert max(waits) < 2.5 and median(waits) < 1.5
 
 
 @virtual

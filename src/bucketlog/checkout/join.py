@@ -54,7 +54,7 @@ async def create_store(client: BucketClient, folder: Path) -> None:
         reply = await client.bucket.put(names.HEAD, body, replaces=CREATE, timeout_s=REQUEST_TIMEOUT_S)
         may_have_landed |= isinstance(reply, Unknown) and reply.hint is not Hint.UNSENT
         if isinstance(reply, Unknown) and reply.hint is Hint.RACED:
-            found = await look_for_store(client)
+            found = await look_for_store(client, skips_sections=False)
             if isinstance(found, FoundStore):
                 if found.store_id != start.store_id:
                     raise _store_exists(url)

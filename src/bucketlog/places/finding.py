@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from bucketlog.bucket.client import Action, BucketClient, Missing
+from bucketlog.bucket.client import Action, BucketClient, Missing, is_throttled
 from bucketlog.bucket.interface import Fetched, Hint, Unknown
 from bucketlog.environment import Moment
 from bucketlog.errors import Corrupt, Error
@@ -17,7 +17,6 @@ from bucketlog.protocol.places import Closed
 from bucketlog.tasks import stop
 
 _FIRST_READ_SHARE: Final = 0.75  # of the most rounds that `head` keeps, which it has only just after a peak
-_MAY_BLAME_THE_RANGE: Final = 200, 206, 400, 416, 501
 
 
 class FoundStore(NamedTuple):
@@ -35,6 +34,7 @@ class Search:
         self.url = client.bucket.url  # where it begins
         self._traits = client.bucket.traits
         self._has_begun = False
+        self._skips_sections = True
         self._first_look: asyncio.Task[FoundStore | Unknown] | None = None
         self._reading_traits: asyncio.Task[object] | None = None  # so that the join's probes need not wait for them
 
@@ -47,8 +47,12 @@ class Search:
 
     async def _look(self) -> FoundStore | Unknown:
         client = self.client
-        if isinstance(found := await look_for_store(client, follows=True), FoundStore):
+        found = await look_for_store(client, follows=True, skips_sections=self._skips_sections)
+        if isinstance(found, FoundStore):
             self._reading_traits = asyncio.create_task(client.bucket.traits.get(client.request_timeout_s))
+        elif not is_throttled(found):
+            self._skips_sections = False  # no other request asks for last bytes, so the server was never tested for it
+            await self._traits.stop_listing()  # the store may not have existed yet
         return found
 
     async def found(self) -> FoundStore:
@@ -75,10 +79,12 @@ class Search:
         await self._traits.stop_listing()
 
 
-async def look_for_store(client: BucketClient, follows: bool = False) -> FoundStore | Unknown:
+async def look_for_store(
+    client: BucketClient, follows: bool = False, skips_sections: bool = True
+) -> FoundStore | Unknown:
     """One try."""
     asked = client.env.moment()
-    reply, start = await _read_head(client)
+    reply, start = await _read_head(client, skips_sections)
     if isinstance(reply, Unknown):
         return reply
     try:
@@ -88,20 +94,20 @@ async def look_for_store(client: BucketClient, follows: bool = False) -> FoundSt
             if isinstance(moved := await find_moved(client.bucket, error, client.env), Unknown):
                 return moved
             await client.move_to(moved)
-            return await look_for_store(client)
+            return await look_for_store(client, skips_sections=skips_sections)
         return Unknown(Hint.FAILED, f"head: {error}")
 
 
-async def _read_head(client: BucketClient) -> tuple[Fetched | Unknown, int]:
+async def _read_head(client: BucketClient, skips_sections: bool) -> tuple[Fetched | Unknown, int]:
     """All of it, less any sections, and where that begins. Its end nearly always holds that, and says where."""
 
     async def get(**span: int) -> Fetched | Unknown:  # a short timeout is only a way to learn the distance
         return await client.with_short_timeout(0, lambda _: client.get(names.HEAD, None, **span))
 
+    if not skips_sections:
+        return await get(), 0
     reply = await get(last=int(_FIRST_READ_SHARE * client.env.tuning.inline_max_bytes))
-    if isinstance(reply, Unknown):
-        return await get() if reply.status in _MAY_BLAME_THE_RANGE else reply, 0
-    if len(reply.body) == reply.object_size:
+    if isinstance(reply, Unknown) or len(reply.body) == reply.object_size:
         return reply, 0
     with suppress(Error):
         if end := Tail(reply.body, reply.object_size).said.sections_end:
