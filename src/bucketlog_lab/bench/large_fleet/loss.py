@@ -17,12 +17,18 @@ def await_the_loss(actor: Actor, moment: float, is_lost: bool) -> None:
         os.mkfifo(path)
     pipe, loop = os.open(path, os.O_RDWR | os.O_NONBLOCK), asyncio.get_running_loop()
 
-    def decide() -> None:
-        if has_role := actor.is_open and checkout_of(actor.db).health.has_role:
-            actor.trace.notes["was_combiner"] = True
-        if has_role or is_lost:
-            os.write(pipe, b"!")
-            actor.strike("kill")
+    def has_role() -> bool:
+        return actor.is_open and checkout_of(actor.db).health.has_role
 
-    loop.add_reader(pipe, actor.strike, "kill")
+    def die() -> None:
+        if has_role():
+            actor.trace.notes["was_combiner"] = True
+        actor.strike("kill")
+
+    def decide() -> None:
+        if is_lost or has_role():
+            os.write(pipe, b"!")
+            die()
+
+    loop.add_reader(pipe, die)
     loop.call_later(actor.start + moment - actor.now(), decide)
