@@ -6,8 +6,9 @@ Runs on one host of 32 cores left two questions that only more machines can answ
 
 1. A crowd fills 32 cores, and release 0.4.0 had never run on many hosts, so it could not be ranked against this one. Run in turn on the same hosts, which is quicker?
    **This one makes 1.9 times the commits, and saves a burst in 0.6 of the time. An ordinary day is no quicker, and cost 12% more.**
-2. The whole large fleet has run only with 500,000 records, no mirror and no failure. One host holds about 2% of it, and that model's tails are too kind.
+2. The whole large fleet had run only with 500,000 records, no mirror and no failure. One host holds about 2% of it, and that model's tails are too kind.
    What do 10,000 real checkouts do on tens of millions of records, when a third of the cloud's machines and the combiner's are lost in the peak? And with a mirror?
+   **Every answer is right, and one bucket is overloaded all the time.** The p99 is 17 s.
 
 ## Against release 0.4.0
 
@@ -72,61 +73,59 @@ The last is near the [3,270](a-crowds-cycle.md) of a build from before spares. S
 
 ## The whole large fleet
 
-`large-fleet --share 1 --large-records --records 500000 --lead-in-s 30 --seconds 120 --keep-s 50 --seed 7103 --timeline` ran once, on one bucket, with the teams' channel. Its 11,735 processes ran on thirty hosts of 8 cores, with six fronts before the store.
-**The store had only 500,000 records.** Every answer was right, and each of 2,955 jobs ran once. *Earlier* is the same plan at 0b1752d6, with no channel. The model is [two runs](one-pace-for-a-fleet.md#real-processes) at 2%, with other seeds and a longer lead-in.
+`tools/large_fleet.sh` ran once on one bucket, at 32a94c38 with the fix of [vast-01](bugs/vast-01-a-held-view-of-a-body.md). Its 11,885 processes ran on thirty hosts of 8 cores, with six fronts before the store.
+**The store had 60 million records, or 4.5 GB,** which is about as many as one host's disk could seed. The target is 400 million. The teams had a channel.
+Half way through the peak, 2,480 checkouts on 697 machines were killed, the combiner among them.
 
-| Times are p50 and p99, in seconds | **Now** | Earlier | The model | Floor |
-|---|---|---|---|---|
-| Visible, in 35 calm seconds | 1.2; **2.1** | 2.0; 8.0 | | p99 1.6 |
-| Visible before the peak, with 600 starts | 1.3; **2.7** | 1.7; 7.4 | p99 2.1, 2.3 | |
-| p99 at lasting runners; office; far; throw-away runners | 2.3; 2.9; 3.0; 2.6 | 6.4; 4.3; 7.0; 7.7 | | |
-| Visible, all but the peak's 12 s | 1.3; 3.0 | 1.8; 9.0 | p99 2.6, 2.4 | |
-| Visible, the peak's commits | 3.0; **10.6** | 3.6; 39 | p99 6.5, 9.4 | |
-| p99 at the same four | 8.8; 10.1; 9.7; 10.9 | 6.5; 20; 46; 21 | | |
-| Saved, usually | **0.97**; 3.1 | 0.53; 3.5 | | |
-| Saved, in the peak | **3.6**; 9.1 | 2.0; 11 | | |
-| A cold start, in calm | 1.4; 2.8 | 0.94; 2.7 | | p50 0.16 |
-| A cold start, at any time | 1.8; 18 | 1.2; 21 | | |
-| 600 together | **11.0; 21.7** | 6.0; 11.7 | p99 7.4, 11.1 | |
-| The bucket's reads a second, and the share refused | 5,910; 11% | 5,040; 5.7% | 5,140, 5,880 | |
-| An office laptop and a far one, kB a second | 9.5; 7.7 | 26; 26 | | |
-| A month's bill, $ | 18,300 | 30,100 | 14,840, 15,770 | 8,950 |
+**Every answer was right:** 17,564 writes, 734,618 reads and 3,954 final digests. Each of 3,166 jobs saved one result, and the 559 that started again had lost their runners. Seven writes of living checkouts got no verdict.
+**Every target of speed and cost was missed, and by far more than with a small store.** *Earlier* is bf21f837 with 500,000 records and no loss, on other hosts.
 
-**In calm the p99 is near 2 s, and the tail of showing is a third as long as it was. But saving a write takes nearly twice as long, and so do 600 starts.** It misses the targets of 2 s to show a commit, 1 s for a cold start, and 5 s for 600.
-Its usual tail is 1.1 to 1.3 times the model's. The model is still 2 to 3 times too kind to 600 starts, and its bill is about 15% too low.
-
-| Seconds | What happens | Refused requests a second | Rounds a second | Saved p50; p99, s | Visible p99, s |
-|---|---|---|---|---|---|
-| 0 to 10 | 5,600 runners start to work at once | 6,400 | **1.3** | 5.5; 13 | 15 |
-| 10 to 20 | | 1,400 | 4.3 | 1.0 to 1.5; 2.7 to 5.1 | 5.3, up to 30 s |
-| 30 to 65 | The usual load | 0 | 4.5 | 0.95; 1.7 | 2.1 |
-| 70 to 80 | 600 cold starts | 3,200 | 4.1 | 1.1; 3.8 to 4.9 | 3.0 |
-| 110 to 112 | The peak | 9,000 | 3.0 | 3.8; 9.2 | 11 |
-| 112 to 120 | | 3,000 | **1.9** | 2.4 to 6.0; 6.7 to 8.4 | 8.5 |
-| 125 to 150 | The usual load again | 1,850 | 4.8 | 1.0; 3.5 to 4.9 | 2.7, from 135 s |
-| 160 to 170 | 7,000 runners leave at once | **16,400** | 3.2 | | |
-
-The visible figures of single spells are of 150 commits and a third of the checkouts. The hosts used 3 to 4 of their 8 cores in calm, 4 to 7 in the peak, and nearly all in the first 10 s. Some also lost up to 3 to other virtual machines.
-So the start and the peak are partly the test's limit: the combiner waited for a core for 62% of the one and 27% of the other.
+| Times are p50 and p99, in seconds | One bucket | Earlier | Target |
+|---|---|---|---|
+| Visible, outside the peak | 2.4; **17** | 1.3; 3.0 | 2 |
+| p99 at lasting runners; office; far; throw-away runners | 17; 17; 17; 17 | | |
+| Visible, before the 600 starts | 2.2; 18 | 1.2; 2.1 | |
+| Visible, the peak's commits | 4.6; **33** | 3.0; 10.6 | 4 |
+| p99 at the same four | 33; 34; 33; 34 | 8.8; 10.1; 9.7; 10.9 | |
+| Visible within 3 s again, after the peak | **Never** | | |
+| Saved, outside the peak | 1.9; 20 | 0.97; 3.1 | |
+| Saved before the starts, p99 from the same four | 4.6; 12; 21; 4.0 | | |
+| Saved, in the peak | 4.6; 31 | 3.6; 9.1 | |
+| Saved, while 5,600 runners begin to work at once | 8.8; 29 | 5.5; 13 | |
+| The log stood still, at the loss | 1.7 | | |
+| From the loss until a job starts again, with a TTL of 30 | 39; 48 | | |
+| A cold start | **12**; 40 | 1.8; 18 | 1 |
+| 600 together | 23; **50** | 11; 22 | 5 |
+| The bucket's reads a second, and the share refused | 8,705; 38% | 5,910; 11% | |
+| An office laptop and a far one, kB a second | 24; 27 | 9.5; 7.7 | 4 |
+| A month's bill, modelled, $ | **28,700** | 18,300 | 10,700 |
+| Of that, transfer | 17,500 | | |
 
 ### What binds it, in order
 
+The evidence is from seconds 35 to 80, which should have been calm.
+
 | | What | The evidence | What we would change |
 |---|---|---|---|
-| 1 | Reads, in a peak | The fleet asks for 14,500 a second, and 62% are refused. Reads of `head` go from 4,100 to 12,200. Throw-away runners, which are not writing, triple theirs. A commit is swapped after 1.0 s, and the rest of its wait is for reads. | Let a machine that hears of refusals from the combiner retry more slowly. A mirror takes the polls off the bucket. |
-| 2 | Answers, in a peak | Laptops saved after 5.3 s at the median, and runners after 2.1. The combiner stored 200 answers a second, for 1,311 writes. | **Fixed since, and not measured again:** [scale-01](bugs/scale-01-a-hundred-answers-a-round.md). |
-| 3 | A starter's pauses | Each of the 600 sends 31 requests, of which 9 are refused. For 82% of its wait it has none in flight. It also downloads 2.9 MB, mostly all of `head`. | Give way less while starting, and leave the sections out of a join's read. The pauses took others' p99 from 7.0 s to 3.0, along with the one pace, so measure both. |
-| 4 | The size of `head` | With sections it is 2.1 MB, and was 0.4. A swap takes 122 ms, of which 55 are sending, so there are 4.5 rounds a second where there were 6.4. A commit is swapped after 370 ms, and was after 270. For 4 s after the peak, throw-away runners fetch 570 MB of it a second, and swaps take up to 620 ms. | Keep fewer rounds in each section, or store sections beside `head`. Tunnels make sending dearer here than it may be on AWS. |
-| 5 | Hearing a verdict, in calm | A laptop first asks for its answer after 880 ms, though its spare is stored after 440 at the median and 620 at p90. A runner spends 240 ms confirming, mostly in waiting for the next round to prove its own. | Ask at about 700 ms. Each miss costs a read. |
-| 6 | The pace | In calm, a machine polls 0.4 to 0.7 s after the swap at the mean. This is the floor's own wait. | A mirror, or a larger budget. |
-| 7 | No room to recover | From 15 to 40 s after the peak a quarter of reads were still refused. Reads other than polls had doubled, to 2,300 a second, mostly small ranges by throw-away runners. | Trace them. We guess that they are tables of a new snapshot. |
+| 1 | Reads by key, [vast-03](bugs/vast-03-reads-by-key-fill-the-bucket.md) | Each throw-away runner reads a key every 4 s. In a large store most need an index page and a block, of 3 to 5 kB each. They ask for 3,500 ranges a second beside 3,900 polls, so **29% of requests are refused with no storm at all.** | Let the pace leave room for these reads. A mirror takes the polls away. |
+| 2 | A laptop's first write, [vast-02](bugs/vast-02-a-first-write-widens-a-laptop.md) | 41% of first writes, and 2% of later ones, begin by catching up with the whole log: up to 8 MB of segments. So 18% of laptops' writes are posted over 3 s late. **That is the whole tail:** the p99 until a commit first shows is 2.1 to 3.0 s from runners, 12 from the office and 19 from far. Segments are over half of laptops' bytes. | Find what widens it. |
+| 3 | Starts | Each of the 600 sends 65 requests, of which 29 are refused. It has one in flight for at most 5 of its 23 s. | The first row. |
+| 4 | The test's hosts | They used 6.3 of 8 cores at the mean, and up to 7.9, against 3 to 4 before. A process waited 6 s for a core in all, and the busiest 33 s. Some of the killed died 3 s late. | More hosts. These figures are partly the test's. |
+| 5 | Blind laptops | 83 checkouts showed nothing for over 15 s. The worst, a far laptop, did so for 82 s, and was waiting between polls when it noted its tasks. | [heir-01](bugs/README.md) may be this. It was fixed after the run. |
 
-**[storm-01](bugs/storm-01-all-runners-at-once.md) is only partly fixed.** While runners start, the log is slow for 10 s where it was for 20, and a write's p99 is 13 s where it was about 23. As they leave it keeps going, with no gap over 1.1 s and one change of combiner.
-But a leaver's last request came after 21 s at the median, and 37 at most. The earlier fleet was nearly silent after 20. The harness also reopens every laptop and removes the channel then, so that is not the leavers' cost alone.
+The loss itself cost little. A deputy made a round 1.7 s after the last, and the median commit showed within 3 s again 8 s after the peak.
 
-**Untraced:** one throw-away runner showed nothing for 77 s from the peak on, and sent no request for 38 of them, while its two neighbours kept up. The next worst was 26 s. It may have been held in a `get`, or by the harness, or by [crest-02](bugs/crest-02-retry-left-to-a-neighbour.md). [A later entry](a-large-fleets-peak.md) takes up rows 1, 4, 5 and 7.
+### What was wrong, and what is doubtful
 
-*Mistakes:* an earlier try had no fronts, and the store's one machine dropped connections, which wasted 31 core-hours. This time all the hosts idled for over a minute while the first audited the run and deleted the census's markers one by one.
+- *Wrong guess:* that a store's size hardly matters to a fleet. Every model was tuned on a store so small that a runner's reads came from its cache.
+- *Mistake:* a first try ran to its end, and then lost all its traces to one runner's exception, vast-01. That wasted 44 core-hours. A throw-away runner's exception now fails the report instead.
+- So the store and the lasting checkouts were not new. They held that try's jobs, and perhaps places in line of runners that it had killed.
+- The product, the store's size and the hosts all differ from the earlier run's. **A slower product is not ruled out.**
+- Each laptop writes about once a minute here, so a run of three minutes has far more first writes than a real day.
+- Setting up takes four minutes, most of it for 5,600 runners' first commits.
+
+*Earlier,* at 0b1752d6 and with no channel, the p99 was 9.0 s outside the peak and 39 in it. The log made one round a second for up to 25 s while runners started, and the bill was $30,100.
+The run at bf21f837 found [scale-01](bugs/scale-01-a-hundred-answers-a-round.md), and led to the work on [peaks](a-large-fleets-peak.md) and [starts](six-hundred-starts.md). One without fronts was lost, since the store's machine dropped connections.
 
 ## The full tables
 

@@ -172,6 +172,8 @@ Add a new bug at the end of its mechanism's table.
 | [fir-02](fir-02-needless-refusals-under-overload.md) | writes that would have been saved are refused as an overload | fixed |
 | [fir-03](fir-03-starved-combiner-counts-no-crowd.md) | a starved combiner takes its crowd for a calm log | fixed |
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | partly fixed |
+| [vast-02](vast-02-a-first-write-widens-a-laptop.md) | a narrow laptop's first write may begin by catching up with the whole log | open |
+| [vast-03](vast-03-reads-by-key-fill-the-bucket.md) | runners' reads by key take a large fleet past one bucket's limit | open |
 | [plumb-03](plumb-03-near-commands-overwrite-a-far-ring.md) | near commands overwrite a far writer's ring several times in a row | open |
 
 ## Polling and catching up

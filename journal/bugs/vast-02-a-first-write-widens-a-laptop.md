@@ -1,0 +1,11 @@
+# vast-02: a narrow laptop's first write may begin by catching up with the whole log
+
+State: open
+
+Found by: [a run of the whole large fleet](../where-the-time-goes.md#the-whole-large-fleet), at 32a94c38.
+
+Showed: 41% of 795 first writes, and 2% of 724 later ones, fetched segments before they were posted, up to 8 MB. Most were posted 3 to 18 s late. No answer was wrong.
+
+Cause: Not found. The laptop widens within a second of the call. Its site, its teams, a precondition, and whether its last poll was old or refused make no difference. These checkouts had been open for up to five minutes, and had served an earlier run.
+
+Test: none, since it has shown only on thirty machines.
