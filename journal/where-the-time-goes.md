@@ -111,17 +111,17 @@ The evidence is from seconds 35 to 80, which should have been calm.
 | 2 | A laptop's first write, [vast-02](bugs/vast-02-a-first-write-widens-a-laptop.md) | 41% of first writes, and 2% of later ones, begin by catching up with the whole log: up to 8 MB of segments. So 18% of laptops' writes are posted over 3 s late. **That is the whole tail:** the p99 until a commit first shows is 2.1 to 3.0 s from runners, 12 from the office and 19 from far. Segments are over half of laptops' bytes. | Find what widens it. |
 | 3 | Starts | Each of the 600 sends 65 requests, of which 29 are refused. It has one in flight for at most 5 of its 23 s. | The first row. |
 | 4 | The test's hosts | They used 6.3 of 8 cores at the mean, and up to 7.9, against 3 to 4 before. A process waited 6 s for a core in all, and the busiest 33 s. Some of the killed died 3 s late. | More hosts. These figures are partly the test's. |
-| 5 | Blind laptops | 83 checkouts showed nothing for over 15 s. The worst, a far laptop, did so for 82 s, and was waiting between polls when it noted its tasks. | [heir-01](bugs/README.md) may be this. It was fixed after the run. |
+| 5 | Blind laptops | 83 checkouts showed nothing for over 15 s. The worst, a far laptop, did so for 82 s, and was waiting between polls when it noted its tasks. | Trace its polls. |
 
 The loss itself cost little. A deputy made a round 1.7 s after the last, and the median commit showed within 3 s again 8 s after the peak.
 
 ### What was wrong, and what is doubtful
 
 - *Wrong guess:* that a store's size hardly matters to a fleet. Every model was tuned on a store so small that a runner's reads came from its cache.
-- *Mistake:* a first try ran to its end, and then lost all its traces to one runner's exception, vast-01. That wasted 44 core-hours. A throw-away runner's exception now fails the report instead.
+- *Mistake:* a first try ran to its end, and then lost all its traces to one runner's exception, vast-01. That wasted 49 core-hours. A throw-away runner's exception now fails the report instead.
 - So the store and the lasting checkouts were not new. They held that try's jobs, and perhaps places in line of runners that it had killed.
 - The product, the store's size and the hosts all differ from the earlier run's. **A slower product is not ruled out.**
-- Each laptop writes about once a minute here, so a run of three minutes has far more first writes than a real day.
+- Each laptop writes about once in 90 s here, so a run of three minutes has far more first writes than a real day.
 - Setting up takes four minutes, most of it for 5,600 runners' first commits.
 
 *Earlier,* at 0b1752d6 and with no channel, the p99 was 9.0 s outside the peak and 39 in it. The log made one round a second for up to 25 s while runners started, and the bill was $30,100.
