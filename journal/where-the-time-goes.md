@@ -8,7 +8,7 @@ Runs on one host of 32 cores left two questions that only more machines can answ
    **This one makes 1.9 times the commits, and saves a burst in 0.6 of the time. An ordinary day is no quicker, and cost 12% more.**
 2. The whole large fleet had run only with 500,000 records, no mirror and no failure. One host holds about 2% of it, and that model's tails are too kind.
    What do 10,000 real checkouts do on tens of millions of records, when a third of the cloud's machines and the combiner's are lost in the peak? And with a mirror?
-   **Every answer is right, and one bucket is overloaded all the time.** The p99 is 17 s.
+   **Every answer is right, and one bucket is overloaded all the time.** The p99 is 17 s. The run with a mirror failed, so that part is open.
 
 ## Against release 0.4.0
 
@@ -73,7 +73,7 @@ The last is near the [3,270](a-crowds-cycle.md) of a build from before spares. S
 
 ## The whole large fleet
 
-`tools/large_fleet.sh` ran once on one bucket, at 32a94c38 with the fix of [vast-01](bugs/vast-01-a-held-view-of-a-body.md). Its 11,885 processes ran on thirty hosts of 8 cores, with six fronts before the store.
+`tools/large_fleet.sh` ran once on one bucket, at 32a94c38 with the fix of [vast-01](bugs/vast-01-a-held-view-of-a-body.md). Its 11,885 processes ran on thirty hosts of 8 cores, with six fronts before the store. With the two tries that failed, that took 181 core-hours.
 **The store had 60 million records, or 4.5 GB,** which is about as many as one host's disk could seed. The target is 400 million. The teams had a channel.
 Half way through the peak, 2,480 checkouts on 697 machines were killed, the combiner among them.
 
@@ -108,12 +108,26 @@ The evidence is from seconds 35 to 80, which should have been calm.
 | | What | The evidence | What we would change |
 |---|---|---|---|
 | 1 | Reads by key, [vast-03](bugs/vast-03-reads-by-key-fill-the-bucket.md) | Each throw-away runner reads a key every 4 s. In a large store most need an index page and a block, of 3 to 5 kB each. They ask for 3,500 ranges a second beside 3,900 polls, so **29% of requests are refused with no storm at all.** | Let the pace leave room for these reads. A mirror takes the polls away. |
-| 2 | A laptop's first write, [vast-02](bugs/vast-02-a-first-write-widens-a-laptop.md) | 41% of first writes, and 2% of later ones, begin by catching up with the whole log: up to 8 MB of segments. So 18% of laptops' writes are posted over 3 s late. **That is the whole tail:** the p99 until a commit first shows is 2.1 to 3.0 s from runners, 12 from the office and 19 from far. Segments are over half of laptops' bytes. | Find what widens it. |
+| 2 | A laptop's first write, [vast-02](bugs/vast-02-a-first-write-widens-a-laptop.md) | 41% of first writes, and 2% of later ones, begin by catching up with the whole log: up to 8 MB of segments. So 18% of laptops' writes are posted over 3 s late. **That is the whole tail:** the p99 until a commit first shows is 2.1 to 3.0 s from runners, 12 from the office and 19 from far. Segments are over half of laptops' bytes. | Find what widens it. It may need a checkout that the first try had left. |
 | 3 | Starts | Each of the 600 sends 65 requests, of which 29 are refused. It has one in flight for at most 5 of its 23 s. | The first row. |
 | 4 | The test's hosts | They used 6.3 of 8 cores at the mean, and up to 7.9, against 3 to 4 before. A process waited 6 s for a core in all, and the busiest 33 s. Some of the killed died 3 s late. | More hosts. These figures are partly the test's. |
 | 5 | Blind laptops | 83 checkouts showed nothing for over 15 s. The worst, a far laptop, did so for 82 s, and was waiting between polls when it noted its tasks. | Trace its polls. |
 
 The loss itself cost little. A deputy made a round 1.7 s after the last, and the median commit showed within 3 s again 8 s after the peak.
+
+### With a mirror
+
+The same plan then ran with a mirror, whose latency is assumed, on the same store and hosts. **It failed, and gave no figures:** see [vast-04](bugs/vast-04-a-large-fleet-with-a-mirror-fails-writes.md).
+
+| By the hosts' logs | One bucket | With a mirror |
+|---|---|---|
+| Warnings that a write's outcome is unknown | 2 | 10,442 |
+| Warnings that nothing was written | 0 | 14,024 |
+| Cores in use, of 8, before the peak | 6.3 to 6.8 | 7.7 |
+| Setting up, minutes | 4 | 7.5 |
+
+The failures began 30 s after the runners did, long before the peak, and never ended. The benchmark's own last write then met an unknown outcome, which it did not expect, and the traces were lost. It now tries again.
+The next try needs a new store, more hosts, runners that begin gradually, and a harness that saves its traces whatever fails.
 
 ### What was wrong, and what is doubtful
 

@@ -174,6 +174,7 @@ Add a new bug at the end of its mechanism's table.
 | [storm-01](storm-01-all-runners-at-once.md) | the log nearly stops when thousands of runners start or leave together | partly fixed |
 | [vast-02](vast-02-a-first-write-widens-a-laptop.md) | a narrow laptop's first write may begin by catching up with the whole log | open |
 | [vast-03](vast-03-reads-by-key-fill-the-bucket.md) | runners' reads by key take a large fleet past one bucket's limit | open |
+| [vast-04](vast-04-a-large-fleet-with-a-mirror-fails-writes.md) | the whole large fleet with a mirror failed writes for minutes | open |
 | [plumb-03](plumb-03-near-commands-overwrite-a-far-ring.md) | near commands overwrite a far writer's ring several times in a row | open |
 
 ## Polling and catching up

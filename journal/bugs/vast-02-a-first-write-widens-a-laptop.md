@@ -7,5 +7,6 @@ Found by: [a run of the whole large fleet](../where-the-time-goes.md#the-whole-l
 Showed: 41% of 795 first writes, and 2% of 724 later ones, fetched segments before they were posted, up to 8 MB. Most were posted 3 to 18 s late. No answer was wrong.
 
 Cause: Not found. The laptop widens within a second of the call. Its site, its teams, a precondition, and whether its last poll was old or refused make no difference. These checkouts had been open for up to five minutes, and had served an earlier run.
+Fresh checkouts in a model of 1% did not widen at a write. Two unproved leads both need a reused checkout: ids that the earlier run left unsettled, for which `Settler` reads all of `head`, and the check of a store's home at a process's first write.
 
 Test: none, since it has shown only on thirty machines.

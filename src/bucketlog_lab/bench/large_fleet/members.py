@@ -101,8 +101,16 @@ async def act(actor: Actor) -> None:
     if idle:
         await idle.all_go()
     if actor.index == plan.dashboards[0]:  # which is never lost
-        await until_available(lambda: practice.set_expiry(actor.db, actor.checkout, {}))
+        await _remove_the_rules(actor)
         await actor.save(actor.three_records())  # the audit reads the log only as far as the newest record
+
+
+async def _remove_the_rules(actor: Actor) -> None:
+    while True:  # it is safe to repeat
+        with contextlib.suppress(Unavailable, OutcomeUnknown):
+            await practice.set_expiry(actor.db, actor.checkout, {})
+            return
+        await asyncio.sleep(SUBMIT_AGAIN_S)
 
 
 async def _commit_from_a_laptop(actor: Actor) -> None:
