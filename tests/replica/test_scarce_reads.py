@@ -1,6 +1,7 @@
 """A fleet whose polls take most of the bucket's reads answers no trouble with more of them. Time here is virtual."""
 
 import asyncio
+from contextlib import suppress
 from itertools import pairwise
 from math import inf
 from random import Random
@@ -9,7 +10,10 @@ from unittest import mock
 
 import pytest
 from support.counted_reads import counted_as_large, times_of
+from support.narrow_stores import TEAMS
+from support.waiting import until_async
 
+from bucketlog import Error
 from bucketlog.api.database import checkout_of
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.replica.reader import HeadRequests
@@ -195,12 +199,91 @@ async def test_a_refused_read_of_all_of_head_does_not_repeat_the_polls_that_led_
         assert await node.run(poller.poll())
 
 
-def refusing(whole, world, node):
+def refusing(whole, world, node, skip=0):
     async def refused(requests, *arguments):
-        world.bucket.inject("slow_down", "GET", "head", client=node.name, count=1)
+        world.bucket.inject("slow_down", "GET", "head", client=node.name, count=1, skip=skip)
         return await whole(requests, *arguments)
 
     return refused
+
+
+async def far_behind_grown_sections(world, busy_s, was_refused=False):
+    """A far checkout that last polled just before the sections grew over its offset."""
+    owner = await counted_as_large(world)
+    (config := world.folder / "channels.toml").write_text(TEAMS)
+    await owner.run(owner.db.apply(config=config))
+    random, keys_a_commit = Random(0), 5
+
+    async def write(db):
+        while True:
+            keys = [f"teams/{random.randrange(40)}/{number}" for number in range(keys_a_commit)]
+            await db.commit(put={key: random.randbytes(300).hex() for key in keys})
+
+    for node in owner, await world.start("w1"), await world.start("w2"):
+        node.spawn(write(node.db))
+    world.bucket.distances_s["far"] = 0.2
+    node = await world.start("far", follow=False)
+    for second in range(15):
+        if was_refused and second == 10:
+            world.bucket.inject("slow_down", "GET", "head", client=node.name, count=1)
+        await asyncio.gather(node.run(node.db.sync()), asyncio.sleep(1))
+    keys_a_commit = 70
+    await asyncio.sleep(1.5)
+    keys_a_commit = 5
+    await asyncio.sleep(busy_s)
+    return node
+
+
+@pytest.mark.parametrize("was_refused", [False, True])  # if so it polls first, and if not it glances first
+@virtual
+async def test_a_refusal_does_not_send_a_far_process_back_to_an_offset_among_the_sections(was_refused):
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        node = await far_behind_grown_sections(world, busy_s=0, was_refused=was_refused)
+        poller, since = checkout_of(node.db)._poller, true_time()
+        world.bucket.inject("slow_down", "GET", "head", client=node.name, count=1, skip=1)
+        assert not await node.run(poller.poll()) and len(polls(world, node, since)) == 2
+        since = true_time()
+        assert await node.run(poller.poll())
+        assert len(polls(world, node, since)) == 2  # the glance, and the rounds
+
+
+@virtual
+async def test_a_far_process_whose_glance_got_through_goes_on_asking_for_all_of_head():
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        node = await far_behind_grown_sections(world, busy_s=15)
+        poller, counts = checkout_of(node.db)._poller, []
+        with mock.patch.object(HeadRequests, "whole", refusing(HeadRequests.whole, world, node, skip=1)):
+            for _ in range(3):
+                since = true_time()
+                assert not await node.run(poller.poll())
+                counts.append(len(polls(world, node, since)))
+        assert counts[0] > 2 and counts[1:] == [2, 2]
+        assert await node.run(poller.poll())
+
+
+@virtual
+async def test_a_deputy_sends_no_more_while_every_read_is_refused_than_in_an_outage():
+    async def write(node):
+        while True:
+            with suppress(Error):
+                await node.db.put(node.name, 1)
+
+    with World(bucket=VirtualBucket(profile="s3")) as world:
+        nodes = [await counted_as_large(world), *[await world.start(f"w{number}") for number in range(60)]]
+        for node in nodes:
+            node.spawn(write(node))
+        await asyncio.sleep(3)
+        await until_async(lambda: header(world).combining.deputy, 30, 0.1)
+        await asyncio.sleep(1)
+        [deputy] = [it for it in nodes if checkout_of(it.db)._writer.machine.id == header(world).combining.deputy]
+        counts = []
+        for kind in "slow_down", "outage":
+            fault = world.bucket.inject(kind, "GET,LIST")
+            await asyncio.sleep(5)
+            since, _ = await times_of(asyncio.sleep(5))
+            counts.append(sum(it.client == deputy.name and it.time >= since for it in world.bucket.requests))
+            world.bucket.heal(fault)
+        assert counts[0] < 1.5 * counts[1]
 
 
 @virtual

@@ -64,7 +64,7 @@ class HeadRequests:
         self._in_vain: CopyStatus | None = (
             None  # polls from there led to a read of it all, which has yet to get through
         )
-        self._was_cut_off = False
+        self._must_glance = False  # a poll was cut off or fell short of the rounds, and none has got through since
         self.reply_bytes = 0  # of the largest recent reply
         self._stored: deque[tuple[str, float | None]] = deque(maxlen=_DATED_REPLIES)
         self._next_reads: deque[NextRead] = deque()
@@ -87,7 +87,7 @@ class HeadRequests:
 
     def note_cut_off(self) -> None:
         """A reply was given up, and counts as a large one: the next poll glances first, and no other overlaps it."""
-        self._was_cut_off = True
+        self._must_glance = True
         self.note_reply(2 * self._client.env.tuning.inline_min_bytes)
 
     def stored_at(self, etag: str) -> float:
@@ -132,21 +132,25 @@ class HeadRequests:
             origins, self._client.env.now() + self._client.distance_s
         )
         likely = (origins[1], origins[1]) if origins and has_moved else origins
-        offset, is_glance = read.aim(likely), self._was_cut_off or self._needs_glance(known)
-        self._was_cut_off = has_missed = False
+        offset, is_glance = read.aim(likely), self._must_glance or self._needs_glance(known)
+        falls_short, self._must_glance, has_missed = self._must_glance, False, False
         while offset:
             bound = self.bound(held, is_guess=has_moved and not has_missed)
             sent, reply = await (self.get(etag, 0, HEADER_ROOM) if is_glance else self._poll(etag, offset, bound))
             if not is_glance and is_cut(reply, offset):
-                is_glance, (sent, reply) = True, await self.get(etag, 0, HEADER_ROOM)
+                falls_short = is_glance = True
+                sent, reply = await self.get(etag, 0, HEADER_ROOM)
             if is_glance and isinstance(reply, Fetched):
-                if not (offset := read.aim_by(reply.body)):
+                aimed_at, offset = offset, read.aim_by(reply.body)
+                if not offset:
                     break
+                falls_short |= bound is not None and offset > aimed_at + bound
                 sent, reply = await self.get(etag, offset)
             if isinstance(reply, NotModified):
                 return Answer(sent, etag or "", None)
             if isinstance(reply, Unknown) and reply.status != OUT_OF_RANGE:
                 self._outmoded = origins if has_missed else self._outmoded
+                self._must_glance |= falls_short
                 return reply
             if isinstance(reply, Fetched) and (found := read.classify_tail(reply.body, reply.object_size)):
                 self._outmoded = None
@@ -205,7 +209,7 @@ class HeadRequests:
             self._stored.append((reply.etag, reply.modified))
         if isinstance(reply, Unknown) and reply.hint is Hint.THROTTLED:
             self._throttled_at = self._client.env.now()
-        elif not (isinstance(reply, Unknown) and reply.status == OUT_OF_RANGE):
+        elif length != HEADER_ROOM and not (isinstance(reply, Unknown) and reply.status == OUT_OF_RANGE):
             self._in_vain = None
         is_opening = sent.number == 1 and not start  # a new writer reads it all, but its looks will be small
         if not (isinstance(reply, Unknown) or length or is_opening):

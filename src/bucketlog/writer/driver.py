@@ -294,7 +294,7 @@ class Writer:
             listener.recent = self._recent(listener.recent, header.position)
             self._answerer.answer(listener.recent)
         actions = self.machine.step(facts, self._env.now())
-        self._client.refusals.is_combining = self.machine.is_awaited
+        self._client.refusals.is_combining = self.machine.is_awaited(facts, self._env.now())
         self._client.refusals.waiting_writes = len(facts.writes)
         for action in actions:
             match action:

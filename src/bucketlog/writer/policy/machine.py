@@ -60,6 +60,7 @@ _BRIEF_REST_S: Final = 0.3  # the longest after failures, while an outage is you
 _NARROW_LOOK_S, _SCARCE_NARROW_LOOK_S = 1.0, 2.0  # the second is beyond the pace, and keeps a header fresh for a post
 _LARGE_FLEETS_PATIENCE_S: Final = 8.0
 _THROTTLED_S: Final = 0.3
+_DEPUTY_INSISTS_S: Final = 3.0  # with no answer for so long it is an outage, which more tries would not end
 _HELD_BACK_S: Final = 0.1  # a claim of the right of way ends with no signal
 
 
@@ -111,10 +112,10 @@ class Machine:
         """Its place in a crowd, from 0 to 1."""
         return self._posting.rank
 
-    @property
-    def is_awaited(self) -> bool:
+    def is_awaited(self, facts: Facts, now: float) -> bool:
         """Whether the log's next round depends on it, or would if the combiner died."""
         is_deputy = self._posting.is_deputy and self.state is not State.IDLE
+        is_deputy &= now < facts.known.confirmed_at + _DEPUTY_INSISTS_S
         return is_deputy or self.state in (State.COMBINING, State.YIELDING, State.GUEST)
 
     def is_staying(self, now: float) -> bool:
