@@ -43,6 +43,33 @@ Every answer was right. Ten stand-ins make most commits, and do not ask for answ
 In the last, a write was saved after 0.44 s at the median in calm, and the modelled bill was $14,400. Its combiner was not among the lost, and we did not trace why the peak's commits waited 4.7 s for their round.
 In the one before, the combiner was lost. Its deputy had only just been named and had not heard, so another writer took over after 1.8 s. In both, a far laptop showed nothing for 10 to 15 s, which we did not trace either.
 
+## A second look
+
+A tester, a model, traced every request of four more runs with `--lose-machines`. Each lost its combiner, and every answer was right. **The host was overloaded,** and only the last run had the fixes below, so they confirm no gain.
+
+| Share | Load | Saved in the peak: p50; p99 | Visible p99 in the peak | Within 3 s again after | Longest blind spell |
+|---|---|---|---|---|---|
+| 1% | 90 | 3.7; 6.9 | 8.0 | 7 s | 8.7 |
+| 1% | 100 | 8.7; 11.2 | 14.2 | 10 s | 15.3 |
+| 2% | 60 to 100 | 3.6; 6.9 | 7.4 | 3 s | 12.0 |
+| 1% | 20 to 60 | 3.2; 6.3 | 6.6 | 4 s | 6.0 |
+
+- **The run that did not recover** had its usual rounds again 3 s after the loss. One far laptop was blind until the run ended, and at 1% a laptop is over 1% of the samples, so it alone set the p99. That run's requests were not recorded.
+- **The laptops that were blind** in these runs were following the whole log, or had just begun to. The longest spell was [heir-01](bugs/heir-01-a-refusal-forgets-a-stale-offset.md). Those of 8.7 and 12 s came before the peak, when far laptops were not yet narrow and filled their link.
+  The model exaggerates them, since it narrows the link and not the objects: at 1%, a megabyte takes the far link 2.7 s.
+- **The wait of 4.7 s for a round** did not recur with a living combiner, and stays unexplained. That report's "not among them" means only that nobody had the role at that moment, so it may have been [changing hands](bugs/heir-03-slow-succession-in-a-peak.md).
+- *A flaw of the model, found by reading it:* a sampled checkout that takes the role counts for a hundred until the next weighing, up to 2 s later. That happened in the worst run.
+
+Seventy real writers at a large fleet's pace were also tried, with full and narrow followers. None of 46,918 saved writes was missing, and none of 1,800 views was wrong.
+
+| What happened | Result |
+|---|---|
+| The combiner and deputy were killed or paused together in a peak, four times, with half of all reads refused. | The log stood still for 1.5 to 2.5 s. |
+| Sections shrank from 2.5 to 0.3 MB, with up to 1.3 MB of zeros. | No follower was blind for over 1.6 s. They also shrank rightly past a killed combiner and paused followers. |
+| Every request was refused, or failed, for 45 s. | The deputy [sent too much](bugs/heir-02-a-deputy-insists-for-ever.md). |
+
+A runner that was about to exit, and alone could end a dead holder's lease, stayed and did so in nine cases of nine.
+
 ## Hearing a verdict
 
 These are virtual, in calm, with seed 0. The second figure of each pair is with uploads at 14 MB/s, which slows a round as the whole fleet's tunnels did.

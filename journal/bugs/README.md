@@ -195,6 +195,7 @@ Add a new bug at the end of its mechanism's table.
 | [fifo-01](fifo-01-starting-listener-taken-for-dead.md) | a process that opens beside many others is not woken for seconds | fixed |
 | [crest-02](crest-02-retry-left-to-a-neighbour.md) | a process that is behind its neighbours leaves its retries to them | fixed |
 | [crest-03](crest-03-shrinking-sections-overload-the-bucket.md) | sections that shrink after a peak overload the bucket | fixed |
+| [heir-01](heir-01-a-refusal-forgets-a-stale-offset.md) | after a refusal, a far process polls an offset that it knows to lie among the sections | fixed |
 
 ## Spares
 
@@ -380,6 +381,8 @@ Add a new bug at the end of its mechanism's table.
 | [walnut-03](walnut-03-thin-rounds-during-a-restore.md) | a restore drops lost rounds that a neighbour showed during its downloads | fixed |
 | [scale-01](scale-01-a-hundred-answers-a-round.md) | in a peak, the combiner answers only a hundred laptops in each round | fixed |
 | [crest-01](crest-01-laptops-post-twice.md) | in a large fleet, a narrow laptop posts every write twice | fixed |
+| [heir-02](heir-02-a-deputy-insists-for-ever.md) | a deputy insists for as long as every read is refused | fixed |
+| [heir-03](heir-03-slow-succession-in-a-peak.md) | a combiner's death in a large fleet's peak costs several seconds | open |
 | [alder-03](alder-03-far-narrow-writer-crashes.md) | a far laptop's writer crashes when its combiner is overdue | fixed |
 | [oath-01](oath-01-unlisted-needs-for-the-whole-log.md) | the manual leaves out four things that make a narrow checkout follow the whole log | fixed |
 | [gap-03](gap-03-laptops-keep-a-shared-link-full.md) | after an outage or a peak, laptops can keep their shared link full for minutes | open |
