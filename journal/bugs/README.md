@@ -1127,6 +1127,7 @@ Add a new bug at the end of its mechanism's table.
 | [review-02](review-02-named-backup-of-a-live-store.md) | `recover --output-from` starts a second store beside the one that its backup names | fixed |
 | [chase-01](chase-01-recovery-chases-a-live-store.md) | a recovery never ended if a move opened its place meanwhile | fixed |
 | [fresh-02](fresh-02-a-rehearsal-takes-the-failovers-prefix.md) | a rehearsal, as the manual gave it, takes the real failover's prefix | fixed |
+| [sown-01](sown-01-late-copy-stops-a-recovery.md) | a stalled mover's segment stops a recovery that lacks nothing | fixed |
 
 ## Recovery: which commits are kept
 

@@ -26,7 +26,7 @@ from bucketlog.protocol import names
 from bucketlog.protocol.encoding import Kind, unwrap
 from bucketlog.protocol.head import HeadBytes
 from bucketlog.protocol.segments import decode_outline
-from bucketlog.recovery.salvage import rounds_in
+from bucketlog.stored_log.end_marks import rounds_in
 from bucketlog.tuning import Tuning
 from bucketlog.writer.inbox import listener
 from bucketlog.writer.policy import timing

@@ -46,10 +46,9 @@ from bucketlog.protocol.position import RECOVERY_GAP
 from bucketlog.protocol.proposals import Request
 from bucketlog.protocol.records import Writes, version_of
 from bucketlog.recovery.head_status import HeadStatus, examine, forward_between, leads_to, replace_head
-from bucketlog.recovery.salvage import rounds_in
 from bucketlog.recovery.scratch_checkout import records_at
 from bucketlog.snapshots.reports import Retirement
-from bucketlog.stored_log.end_marks import mark_end
+from bucketlog.stored_log.end_marks import mark_end, rounds_in
 from bucketlog.stored_log.put_back import predates_a_collection
 from bucketlog.tasks import run_each
 from bucketlog.transfer.exporting import is_descriptor, replacing

@@ -18,11 +18,10 @@ from bucketlog.protocol.segments import encode_segment
 from bucketlog.recovery.head_status import HeadStatus, keep_head
 from bucketlog.recovery.noted_home import remembered_home
 from bucketlog.recovery.old_heads import last_replaced_head
-from bucketlog.recovery.salvage import rounds_in
 from bucketlog.recovery.survey import RecoverySurvey, late_write_message
 from bucketlog.resets.noted_lineages import last_noted_in
 from bucketlog.stored_log.anchor import Reached, raise_anchor
-from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, has_round_after
+from bucketlog.stored_log.end_marks import LATE_SPARE_WAIT_S, has_round_after, rounds_in
 
 
 class LateWrites:

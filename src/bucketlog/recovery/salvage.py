@@ -15,9 +15,9 @@ from bucketlog.bucket.interface import Bucket, Listed
 from bucketlog.checkout import Checkout
 from bucketlog.errors import Corrupt, Diverged, Unavailable
 from bucketlog.protocol import names
-from bucketlog.protocol.encoding import FORMATS, Kind, envelope_start, unpack, unwrap, unwrap_first
+from bucketlog.protocol.encoding import FORMATS, Kind, envelope_start, unpack, unwrap_first
 from bucketlog.protocol.format_1 import old_index
-from bucketlog.protocol.frames import Frame, Verdict, decode_frames, whole_frames
+from bucketlog.protocol.frames import Frame, Verdict, whole_frames
 from bucketlog.protocol.head import CombinerInfo, Head
 from bucketlog.protocol.index import Index, SnapshotRef
 from bucketlog.protocol.manifest import decode_manifest, total_digest
@@ -30,6 +30,7 @@ from bucketlog.recovery.head_status import sound_head
 from bucketlog.recovery.origins import Origins
 from bucketlog.recovery.waivers import Waivers, unread
 from bucketlog.stored_log.anchor import last_stated_round
+from bucketlog.stored_log.end_marks import rounds_in
 from bucketlog.stored_log.trail import Stretch, read_stretches
 from bucketlog.tasks import run_each
 
@@ -383,10 +384,6 @@ class Salvage:
     def _head_from(self, snapshot: SnapshotRef, frames: list[Frame]) -> Head:
         end = frames[-1].position(self._checkout.store_id) if frames else snapshot.position
         return Head(end, CombinerInfo(), frames, Index([], [snapshot], [], snapshot.position.round, 0))
-
-
-def rounds_in(store_id: bytes, segment: bytes) -> list[Frame]:
-    return [] if is_end_mark(segment) else decode_frames(unwrap(Kind.SEGMENT, store_id, segment))
 
 
 def _intact_frames(data: bytes) -> list[Frame]:

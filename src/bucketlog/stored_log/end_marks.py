@@ -4,12 +4,14 @@ A recovery stores it after its swap, which may have been held up while such a wr
 between them: a recovery claims its number, and so comes to count, only once the mark has that name.
 
 No mark can stop a write on a `head` of which the recovery knew nothing. But that write has a spare. So the claim also
-waits for a listing, made after the swap, that shows just the segments which the recovery had seen.
+waits for a listing, made after the swap, that shows just the segments which the recovery had seen, and any late
+copies of rounds that it keeps.
 """
 
 import asyncio
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from typing import Final
 
 from xxhash import xxh3_64_digest
@@ -17,13 +19,16 @@ from xxhash import xxh3_64_digest
 from bucketlog.bucket.checksums import is_etag_of
 from bucketlog.bucket.client import HEAD_TIMEOUT_S, BucketClient, DamagedObject, Missing
 from bucketlog.bucket.interface import CREATE, Fetched
+from bucketlog.errors import Corrupt, Unavailable
 from bucketlog.protocol import names
 from bucketlog.protocol.encoding import FORMATS, PAYLOAD_AT, Kind, envelope_start, unwrap
+from bucketlog.protocol.frames import Frame, decode_frames
 from bucketlog.protocol.head import Head
 from bucketlog.protocol.places import OVERTAKEN, forward_in, is_end_mark, recovery_mark, stop_notice
 from bucketlog.protocol.position import RECOVERY_GAP, Position
 from bucketlog.stored_log.anchor import last_stated_round
 from bucketlog.stored_log.recovery_claims import claim, claim_of, find_claim
+from bucketlog.stored_log.trail import read_proven_rounds
 
 PROMPT_SPARE_S: Final = 2.0  # a later spare is reported only on another read of `head`
 LATE_SPARE_WAIT_S: Final = 1.25 * PROMPT_SPARE_S  # since clocks differ in rate
@@ -66,8 +71,7 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
     lineage, has_news = head.index.lineages[-1], False
     if not (owner := await find_claim(client, lineage.number)) and lineage.segments_seen:
         await asyncio.sleep(LATE_SPARE_WAIT_S)
-        listed = (entry.key for entry in await client.whole_listing(names.LINEAGES))
-        has_news = summary_of_segments(listed, fork) != lineage.segments_seen
+        has_news = await _has_news(client, head, fork, lineage.segments_seen)
         owner = await find_claim(client, lineage.number)  # once it counts, it adds segments of its own
     if owner:
         is_lost = owner != claim_of(head.position)
@@ -83,9 +87,41 @@ async def is_overtaken(client: BucketClient, head: Head) -> bool:
     return is_lost and not await client.listed(names.opened(head.position.lineage))
 
 
+async def _has_news(client: BucketClient, head: Head, fork: Position, seen: tuple[int, bytes]) -> bool:
+    """Whether the segments may show a round that the recovery lacks. A stalled mover or sealer adds only old ones."""
+    listed = {entry.key: entry.modified for entry in await client.whole_listing(names.LINEAGES)}
+    # The dates only suggest which came late. The digest proves it.
+    by_age = sorted(_segments_among(listed, fork), key=lambda key: (listed[key], key))
+    early, late = by_age[: seen[0]], by_age[seen[0] :]
+    return summary_of_segments(early, fork) != seen or (bool(late) and not await _are_kept(client, head, fork, late))
+
+
+async def _are_kept(client: BucketClient, head: Head, fork: Position, segments: list[str]) -> bool:
+    """True only if each is proven to hold nothing but rounds that lead to `fork`."""
+    if any((names.round_of(key) or 0) > fork.round for key in segments):
+        return False
+    try:
+        trail_has = await read_proven_rounds(client, head)
+        for key in segments:
+            frames = await client.read(key, partial(rounds_in, fork.store_id))
+            if not (frames and (frames[-1].chain == fork.chain or trail_has(frames[-1].round, frames[-1].chain))):
+                return False
+    except (Corrupt, Unavailable):
+        return False
+    return True
+
+
+def rounds_in(store_id: bytes, segment: bytes) -> list[Frame]:
+    return [] if is_end_mark(segment) else decode_frames(unwrap(Kind.SEGMENT, store_id, segment))
+
+
+def _segments_among(keys: Iterable[str], fork: Position) -> set[str]:
+    return {key for key in keys if names.is_segment(key) and names.round_of(key)} - {names.spare_after(fork)}
+
+
 def summary_of_segments(keys: Iterable[str], fork: Position) -> tuple[int, bytes]:
     """The number of the segments among those, and a digest of their names. The end mark after `fork` is left out."""
-    segments = {key for key in keys if names.is_segment(key) and names.round_of(key)} - {names.spare_after(fork)}
+    segments = _segments_among(keys, fork)
     return len(segments), xxh3_64_digest("".join(sorted(segments)).encode())
 
 
