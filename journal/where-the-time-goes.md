@@ -9,6 +9,8 @@ Runs on one host of 32 cores left two questions that only more machines can answ
 2. The whole large fleet had run only with 500,000 records, no mirror and no failure. One host holds about 2% of it, and that model's tails are too kind.
    What do 10,000 real checkouts do on tens of millions of records, when a third of the cloud's machines and the combiner's are lost in the peak? And with a mirror?
    **Every answer is right, and one bucket is overloaded all the time.** The p99 is 17 s. The run with a mirror failed, so that part is open.
+3. Was that the store's size, the reused store and full hosts, or a slower product? And does the mirror fail on a new store too? At 2% on one host neither shows.
+   So the same plan runs on a new store of 500,000 records each time, and on 42 hosts.
 
 ## Against release 0.4.0
 
