@@ -1,4 +1,4 @@
-"""What releases 0.2.0 to 0.4.0 left: a store, its backup, an old place, two checkouts and a killed move."""
+"""What releases 0.2.0 to 0.5.0 left: a store, its backup, an old place, two checkouts and a killed move."""
 
 from functools import partial
 
@@ -13,7 +13,7 @@ from bucketlog.protocol.places import is_end_mark
 from bucketlog_lab.simulation import true_time, virtual
 
 
-@pytest.fixture(params=["067cb2b", "cef008b", "d2eef10", *FORMAT_3])
+@pytest.fixture(params=["067cb2b", "cef008b", "d2eef10", *FORMAT_3, "458b4a7e"])
 def released(request):
     return partial(released_places, format=request.param)
 
