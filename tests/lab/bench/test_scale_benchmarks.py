@@ -10,6 +10,7 @@ RUNS = [
     "reads --changes 600 --gets 100",
     "questions --repeats 1",
     "snapshot --changes 600 --writers 2 --gap-s 0.02 --seconds 1",
+    "lifetime --changes 600 --expiring tests/ --writers 2 --seconds 1",
     "rewind --changes 600",
     "scattered-import --changes 600",
     "uploads --hours 1 --commits 20 --single-commits 5 --alone",
