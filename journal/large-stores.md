@@ -1,7 +1,7 @@
 # Format 3 at 40 million records
 
 [Layered snapshots](layered-snapshots.md) had run only on stores of a few million records. Do costs still follow the change at 3 GB?
-Mostly they do. Nothing larger has run.
+Mostly they do. [Larger stores](figures-of-0.5.0.md#a-large-stores-life) ran later.
 
 Each command follows `bucketlog-lab bench` and has `--large-records`, at the `s3` profile. Misses are in bold.
 
@@ -106,6 +106,5 @@ Once the disk had grown, the checkout verified, its export matched another's, an
 
 ## Not measured
 
-- Any store above 3 GB, so there is no second point from which to model 400 million records.
 - `cold-start` and `aging` at 40 million. The runs were given five or nine minutes, which was too little.
-- Commits during a full snapshot or a fold. `snapshot --full` can now time that.
+- Commits during a fold.

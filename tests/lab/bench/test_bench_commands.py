@@ -22,6 +22,7 @@ RUNS = {
     "burst": "--checkouts 6 --commits 30",
     "sustained": "--writers 2 --seconds 1",
     "sustained --rate 40": "--writers 2 --seconds 1",
+    "sustained --schema": "--writers 2 --seconds 1",
     "lone": "--seconds 1 --gap-s 0.02",
     "writers": "--writers 2 --seconds 1 --peers plain",
     "tasks": "--tasks 4 --seconds 1 --peers",
