@@ -121,3 +121,7 @@ These ran on real processes, with scripts that are not in the repository:
 - `rewind --force`, an import that makes a snapshot while rules change, a job's `submits`, dependencies and schedules.
 - Narrow checkouts beside a recovery, a move or an erasure, and `serve` on a narrow checkout or over a socket. Through Node, only `get`, `commit`, `outcome` and leases were used.
 - `retire` across servers.
+
+## After the last fixes
+
+The same command ran twice more, with new seeds and its checker unchanged: at cd929138, and at 458b4a7e, after which the product did not change. All 30 of its runs held each time.

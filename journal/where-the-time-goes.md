@@ -11,6 +11,7 @@ Runs on one host of 32 cores left two questions that only more machines can answ
    **Every answer is right, and one bucket is overloaded all the time.** The p99 is 17 s. The run with a mirror failed, so that part is open.
 3. Was that the store's size, the reused store and full hosts, or a slower product? And does the mirror fail on a new store too? At 2% on one host neither shows.
    So the same plan runs on a new store of 500,000 records each time, and on 42 hosts.
+   **Neither failure came back.** [In calm the p99 is 2.4 s, and 1.6 with a mirror.](#on-a-new-small-store) But 600 starts slow the others more than they did.
 
 ## Against release 0.4.0
 
@@ -129,14 +130,47 @@ The same plan then ran with a mirror, whose latency is assumed, on the same stor
 | Setting up, minutes | 4 | 7.5 |
 
 The failures began 30 s after the runners did, long before the peak, and never ended. The benchmark's own last write then met an unknown outcome, which it did not expect, and the traces were lost. It now tries again.
-The next try needs a new store, more hosts, runners that begin gradually, and a harness that saves its traces whatever fails.
+A try at this size needs a new store, more hosts, and a harness that saves its traces whatever fails.
+
+### On a new, small store
+
+The same plan then ran at 4c313343 with `--records 500000 --seed 7105` and no probes, on 42 hosts and a new store for each run. Each ran once. *Earlier* had no loss, and thirty hosts.
+
+| Times are p50 and p99, in seconds | One bucket | With a mirror | Earlier, one bucket |
+|---|---|---|---|
+| Visible, before the 600 starts | 1.3; **2.4** | 0.70; **1.6** | 1.2; 2.1 |
+| p99 at lasting runners; office; far; throw-away runners | 2.1; 2.5; 2.4; 2.3 | 1.7; 1.5; 1.7; 1.7 | |
+| Visible before the peak, with those starts | 1.4; **4.1** | 0.83; **6.6** | 1.3; 2.7 |
+| Visible, outside the peak | 1.4; 4.2 | 0.84; 6.4 | 1.3; 3.0 |
+| Visible, the peak's commits | 4.2; 7.9 | 4.7; 10.0 | 3.0; 10.6 |
+| Visible within 3 s again, after the peak | 11 | 8 | |
+| Saved, in calm | 0.91; 1.9 | 0.85; 1.8 | 0.95; 1.7 |
+| Saved, outside the peak | 1.0; 3.5 | 0.96; 7.2 | 0.97; 3.1 |
+| Saved, in the peak | 5.4; 10.0 | 5.5; 10.5 | 3.6; 9.1 |
+| Saved, while 5,600 runners begin at once | 1.2; 10 | 7.9; 19 | 5.5; 13 |
+| A cold start | 2.3; 14 | 2.7; 18 | 1.8; 18 |
+| 600 together | 7.7; 23 | 3.9; 14 | 11; 22 |
+| From the loss until a job starts again | 35; 44 | 31; 40 | |
+| The longest that a checkout showed nothing | 20 | 17 | 77 |
+| The bucket's reads a second, and the share refused | 5,914; 11% | 2,812; 12% | 5,910; 11% |
+| An office laptop and a far one, kB a second | 8.6; 6.8 | 13; 11 | 9.5; 7.7 |
+| A month's bill, modelled, $ | 17,900 | 18,900 | 18,300 |
+| The busiest host's cores, of 8: usually; in the peak | 5.0; 7.9 | 7.4; 8.1 | |
+
+**Every answer was right in both:** 34,925 writes, 1,174,557 reads and 7,887 final digests. Each of 6,342 jobs saved one result. Each run killed about 2,470 checkouts, the combiner among them. The two took 110 core-hours.
+
+- So today's product is not slower by the factor above. The store's size, its reuse and the hosts changed together, and these runs do not tell them apart. The traces blame the size for vast-03.
+- With a mirror the hosts logged three failed writes, against 24,000 on the reused, large store.
+- **The 600 starts are quicker at the median, and cost the others more:** their p99 went from 2.7 s to 4.1. The model had shown that trade for [shorter pauses](six-hundred-starts.md), as 2.5 to 2.9. The slowest starts gained nothing.
+- **The model's saved p50 of 0.44 s did not carry over.** It is 0.91, much as before.
+- A mirror helps in calm, and not in a storm or a peak. Its hosts were nearly full, so its tails are partly the test's. These runs had no probes, so the causes of their misses were not measured.
 
 ### What was wrong, and what is doubtful
 
 - *Wrong guess:* that a store's size hardly matters to a fleet. Every model was tuned on a store so small that a runner's reads came from its cache.
 - *Mistake:* a first try ran to its end, and then lost all its traces to one runner's exception, vast-01. That wasted 49 core-hours. A throw-away runner's exception now fails the report instead.
 - So the store and the lasting checkouts were not new. They held that try's jobs, and perhaps places in line of runners that it had killed.
-- The product, the store's size and the hosts all differ from the earlier run's. **A slower product is not ruled out.**
+- The product, the store's size and the hosts all differ from the earlier run's. The runs on a new, small store rule out only a product that is slower at any size.
 - Each laptop writes about once in 90 s here, so a run of three minutes has far more first writes than a real day.
 - Setting up takes four minutes, most of it for 5,600 runners' first commits.
 
